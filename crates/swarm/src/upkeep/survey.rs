@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_cache::{Class, Stamp, footprint};
+use rushes_cache::{CacheError, Class, Stamp, footprint};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
@@ -16,6 +16,10 @@ use super::{Request, Response};
 use crate::{Cause, FetchError, Swarm};
 
 const WARMED_AT_ONCE: usize = 48;
+
+/// The copies that are being written can fill a small cache, and cannot be evicted until they are whole.
+const ROOM_RETRIES: usize = 3;
+const ROOM_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A keeper that fails is replaced within a few seconds, or was only slow.
 const MAX_KEEPERS_TRIED: usize = 8;
@@ -215,7 +219,17 @@ impl Swarm {
                 let bytes = footprint(block.bytes().len() as u32);
                 upkeep.allowance.lock().spend(bytes, upkeep.started.elapsed());
             }
-            let kept = self.on_disk(move |cache| cache.put(&block, Class::First)).await;
+            let put = || {
+                let block = block.clone();
+                self.on_disk(move |cache| cache.put(&block, Class::First))
+            };
+            let mut kept = put().await;
+            for _ in 0..if is_ordered { ROOM_RETRIES } else { 0 } {
+                if matches!(kept, Some(Err(CacheError::Full { .. }))) {
+                    tokio::time::sleep(ROOM_RETRY_DELAY).await;
+                    kept = put().await;
+                }
+            }
             let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
         }
