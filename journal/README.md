@@ -104,6 +104,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Waiting for the hub](waiting-for-the-hub.md)
 - [Software that lives on the drive](shared-software.md)
 - [Telling watchers of colleagues' changes](watching.md)
+- [Programs outlive their mount](takeover.md)
 
 ## The hub
 
@@ -156,6 +157,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Testing the witness from outside](testing-the-witness.md)
 - [A second review of the changes since 9b08aa06](second-review.md)
 - [An independent trial of passthrough, locks in a cut office, and offices' own stores](testing-passthrough-locks-and-stores.md)
+- [Testing the takeover of a mount](testing-takeover.md)
+- [A review of changed tests](third-review.md)
 
 ## Earlier releases
 

@@ -30,6 +30,7 @@ those calls, and counted towards the process's memory. The record is shortened o
   and the launcher goes by its socket closing, not by the exit. This was found by reading, and the hang has not been provoked.
 - **Nodes.** A file that was saved by renaming has another node id in the next process. An open file is found by its node, or else by the last name that led to it.
 - **`clone_fd`.** With a descriptor for each thread, the kernel fails the requests that a dead thread had taken. The threads now share one.
+  On an idle machine, in turn with `d652dc00`, a movie read at 1.93, 1.65 and 1.81 GB/s against 1.82, 1.79 and 1.85. With sixteen threads it was 2.01, 1.76 and 1.78 against 1.86, 1.89 and 1.87. So no cost shows.
 
 ## Half-written files
 
@@ -50,6 +51,18 @@ Only a leader that serves tells a desk which release to follow. Otherwise one re
 The package `rushes` still has the whole program, and `rushes-N` has a second copy. A symlink would have saved the space, and broken every script that installs one file.
 
 The test's second release is a copy of the program with one digit changed. So it shows the launcher, the handover and the refusals, and no conversion of data.
+
+## What others found
+
+[An independent test](testing-takeover.md) found that a wait for a lock failed at a crash if its file was open to write, so that `( flock 9; work ) 9>>lock` ran beside the holder. A lost handle can now lock.
+A review of the code found these, which are mended:
+
+- A copy whose source was lost in a restart was saved as if it were whole, and so was a replacement whose lock could not be had again.
+- Half a file could take a name once the old file had been renamed to a backup.
+- A thread that outlasts its process still has the device, so mounting afresh would have hung. The launcher now fails requests until it has ended. Nothing has provoked this yet.
+- An inherited reader of an old version escaped the checks on copying by reference.
+
+Only the first two points have tests, and the lost lock has none. Repeating the tests under load showed that `rushes status` failed if a restart overtook it, so it asks again.
 
 ## Not built
 
