@@ -49,9 +49,19 @@ def an_import_is_whole_or_fails(d: Drill) -> None:
         os.mknod(source / name, kind | 0o644)
         d.refused("import", source, d.c / "show", "--include-private")
         (source / name).unlink()
-    (source / "kept.tmp").write_text("other work")
-    d.refused("import", source, d.c / "show", "--include-private")
-    d.expect("a different file", (d.c / "show/kept.tmp").read_text, "work")
+    card, kept = d.scratch / "card", d.c / "show/kept.tmp"
+    again = ["import", source, d.c / "show", "--include-private"]
+    (source / "kept.tmp").write_text("later work")
+    d.expect("it catches up", lambda: report(*again)["problems"], [])
+    d.expect("a file that changed only at the source", kept.read_text, "later work")
+    kept.write_text("work on the drive")
+    (source / "kept.tmp").write_text("work at the source")
+    d.refused(*again)
+    d.expect("a file that changed on both sides", kept.read_text, "work on the drive")
+    card.mkdir()
+    (card / "kept.tmp").write_text("other work")
+    d.refused("import", card, d.c / "show", "--include-private")
+    d.expect("a different file", kept.read_text, "work on the drive")
 
 
 @drill(offices="soho=1")

@@ -82,7 +82,9 @@ def _turns_away_a_stranger(address: tuple[str, int], protocol: str) -> bool:
     """Whether a client with no certificate is told why, and then cut off."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols([f"{protocol}/{version}" for version in range(1, 10)])
+    names = [f"{protocol}/{version}" for version in range(1, 10)]
+    release = rushes("--version").split()[1].partition(".")[0]
+    context.set_alpn_protocols([*names, *(f"{name}@{release}" for name in names)])
     with context.wrap_socket(socket.create_connection(address, timeout=20)) as link:
         return b"not enrolled" in b"".join(iter(partial(link.recv, 4096), b""))
 
