@@ -8,7 +8,7 @@ from random import Random
 from stat import S_IFIFO, S_IFREG
 
 from command import report, rushes
-from drills.kit import HUB, MIB, STORE, A, Drill, digests, drill
+from drills.kit import HUB, MIB, STORE, A, Drill, conflicts, digests, drill, history
 
 
 def _described(folder: Path) -> dict[str, object]:
@@ -54,14 +54,18 @@ def an_import_is_whole_or_fails(d: Drill) -> None:
     (source / "kept.tmp").write_text("later work")
     d.expect("it catches up", lambda: report(*again)["problems"], [])
     d.expect("a file that changed only at the source", kept.read_text, "later work")
+    card.mkdir()
+    (card / "kept.tmp").write_text("other work")
+    d.refused("import", card, d.c / "show", "--include-private")
+    d.expect("a different file", kept.read_text, "later work")
+    d.expect("no conflict", partial(conflicts, d.c), [])
     kept.write_text("work on the drive")
     (source / "kept.tmp").write_text("work at the source")
     d.refused(*again)
     d.expect("a file that changed on both sides", kept.read_text, "work on the drive")
-    card.mkdir()
-    (card / "kept.tmp").write_text("other work")
-    d.refused("import", card, d.c / "show", "--include-private")
-    d.expect("a different file", kept.read_text, "work on the drive")
+    rushes("sync", d.c)
+    d.expect("its conflict", partial(conflicts, d.c), ["kept.tmp"])
+    d.expect("the source's side", lambda: "side work at the source" in history(kept), True)
 
 
 @drill(offices="soho=1")
