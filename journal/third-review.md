@@ -48,6 +48,8 @@ The reviewer had not written any of these changes, and only read them: nothing w
 |---|---|---|
 | `collecting.rs` (`g2_*`) | As strict | Version 4 may outlast its round only if the hub reports one version as held by its author or as due. One more round must then leave version 5 as the oldest, as the original required. Every round is still verified. |
 | `smb.rs` (`w76_*`) | As strict | The stand-in for Samba now prints without buffering. The steps and the expected output are unchanged. |
+| `audit/drills/wire.py` | As strict | The hub's protocol now has the release in its name, so the stranger offers that name too. |
+| `audit/drills/tools.py` | Weaker at first | A second import now brings what changed only at the source. The reviewer asked that another source be tried over an untouched file, and that the conflict and its side be checked. Both were added. |
 
 ## What was done about it
 
