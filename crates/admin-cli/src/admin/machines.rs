@@ -38,7 +38,7 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
         })
     });
     output.table(
-        &["name", "role", "office", "user", "address", "online", "queued", "release", "installed"],
+        &["name", "role", "office", "user", "address", "online", "release", "installed", "queued"],
         rows,
     )
 }
