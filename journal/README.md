@@ -158,6 +158,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [A second review of the changes since 9b08aa06](second-review.md)
 - [An independent trial of passthrough, locks in a cut office, and offices' own stores](testing-passthrough-locks-and-stores.md)
 - [Testing the takeover of a mount](testing-takeover.md)
+- [Testing the cut office and pipelines](testing-office-and-pipelines.md)
 - [A review of changed tests](third-review.md)
 
 ## Earlier releases

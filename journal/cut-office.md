@@ -83,6 +83,8 @@ For its first minute, a desk's own committed save is now read from that desk. Th
 The next 14 episodes twice ended with a lock folder that nobody held. A `mkdir` that is under way at the cut can reach the hub though its desk then loses. The winner's folder used to merge with that one and delete it,
 which my renaming had ended. I saw that with two desks, by dropping only the hub's replies. A folder that was asked for before the cut now keeps its name.
 
+That did not end it. With five desks on a busy machine, seed 3 left a lock folder in its fifth episode. Seed 4 left a lock file in its third, after its holder got EBUSY. Neither is traced.
+
 ## A colleague's desk
 
 No save reached a colleague during a cut, nor anyone while the bucket was away. Showing such saves at their ordinary paths would let one become a base, and then never commit.
