@@ -132,7 +132,23 @@ One that begins in the middle is led as before.
 | The same, in turn once more | 54, 0, 40 | 69, 0, 6 |
 
 **The goal of none in 4K is not shown to be met, and the larger frames were late more often.** In the one bad round that was traced, all four workstations answered each other hundreds of milliseconds late before any fault, so the cores were short.
-Building the lead runs them at the link's rate for a second longer, which may make that worse. It needs timing on an idle machine.
+Building the lead runs them at the link's rate for a second longer, which may make that worse.
+
+### On an idle machine
+
+`d652dc00` and `4cd67a56` took turns on 32 idle EPYC cores, three times each, with seed 1. The newer lab drove both. Three readers stay.
+
+```sh
+rushes lab bench crowd --readers 4 --4k-frames 96 --fps 24 --case frames+churn+restart --uplink 10gbit --lan 25gbit --rtt 20ms --tmpfs --pictures STILLS
+```
+
+| | `d652dc00` | `4cd67a56` |
+|---|---|---|
+| Late, of 288 | 6, 18, 8 | 9, 3, 21 |
+| The slowest frame, s | 0.55, 0.61, 0.55 | 0.56, 0.53, 0.63 |
+| CPU seconds a GB | 3.59, 3.51, 3.45 | 3.36, 3.54, 3.33 |
+
+**The quicker lead shows neither harm nor gain here, and the goal is missed.** The warm-ups had 213 and 5 late frames, and the first of those was the fresh machine's first run.
 
 ## Not tried
 

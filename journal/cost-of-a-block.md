@@ -106,3 +106,4 @@ With `--4k-frames 96 --fps 24 --case frames+churn+restart` and one seed, so that
 
 **The goal of none is missed.** Both faults come within the first two seconds of play, when a player is led by only 0.23 s. These runs were not traced. By the code, a silent keeper
 is given 0.4 s and a new store needs about 0.3. A lead that grew faster on a link with room to spare should cover them.
+Such a lead was built, and [it did not cover them](a-noisy-uplink.md#on-an-idle-machine).

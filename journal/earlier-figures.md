@@ -1,6 +1,6 @@
 # Earlier figures
 
-These figures are from `990f25c7` or before, and "now" and "today" mean the commit that each section names. [The manual](../docs/performance.md) has the present ones.
+These figures are from `0849f8b1` or before, and "now" and "today" mean the commit that each section names. [The manual](../docs/performance.md) has the present ones.
 
 The figure that matters most is the slowest reader's time over the **floor**: the time that one plain
 TCP stream takes to carry the sequence once over the uplink. Every byte read is checked.
@@ -8,7 +8,7 @@ TCP stream takes to carry the sequence once over the uplink. Every byte read is 
 
 A cell lists every run, so **one number means one run**. Each run has its own seed. Each row or section names its commit.
 `b4bd2a3` and `10a7bcf` differ from the release `87b3e4c` by a few fixes, and `5ed9e98` and the release `01544c6b` are newer.
-Any other id of seven digits is older, and any other of eight lies between `01544c6b` and the release `e083d0a1`. Only the next section is from after that release.
+Any other id of seven digits is older, and any other of eight lies between `01544c6b` and the release `e083d0a1`. Only the next two sections are from after that release.
 `8cbe9d0` is the release before; one build of the lab drives both, through `--binary`, in turn on one machine.
 
 Unless a section says otherwise, that is machine **A**: an idle virtual machine with 32 cores (AMD EPYC),
@@ -16,6 +16,48 @@ Unless a section says otherwise, that is machine **A**: an idle virtual machine 
 Machine **B** is an idle virtual machine with 8 faster cores (AMD EPYC, AVX-512) and 32 GB.
 Commands are `rushes lab bench …`, with `TMPDIR=/dev/shm` except for `single` and `everyday`.
 [The journal](measurements.md) has the method's details and older commits' figures.
+
+## 0849f8b1 against 990f25c7
+
+The builds took turns, three times each, with seed 1 and [the manual's commands](../docs/performance.md#method), after a warm-up of each. The host was busiest during each build's third run.
+The lab's caches for a crowd still had small pages. In this section † marks a busy machine and a development build.
+
+| | Goal | `0849f8b1` | `990f25c7` | |
+|---|---|---|---|---|
+| **Cold DPX at 10 Gbit/s** | | | | |
+| One reader, over the floor | 0.55 | 0.547, 0.573, 0.639 | 0.935, 0.963, 1.000 | **Missed** twice |
+| Its CPU seconds a GB | | 2.7, 2.8, 3.1 | 3.4, 3.4, 3.6 | |
+| Its peak memory, MiB | 120 and eight frames: 173 | 265, 259, 256 | 142, 141, 142 | **Missed** |
+| Two readers, over the floor | 0.55 | 0.67, 0.63, 0.78 | 1.02, 1.08, 1.12 | **Missed** |
+| Their CPU seconds a GB | | 3.6, 3.5, 3.8 | 4.0, 4.3, 4.4 | |
+| Four readers with eight cores each, over the floor | 0.70 | 1.09, 1.05, 1.15 | 1.09, 1.13, 1.10 | **Missed** |
+| Their CPU seconds a GB | 2.6 | 4.5, 4.4, 4.6 | 4.4, 4.5, 4.4 | **Missed** |
+| Uplink bytes over a plain copy's, in all nine runs | One coded copy | 0.48 | 0.48 | Met |
+| **Cold DPX at 1 Gbit/s** | | | | |
+| Sixteen readers, over the floor | 0.50 | 0.504, 0.506, 0.505 | 0.513, 0.528, 0.524 | **Missed**, narrowly |
+| Their longest gap, s | 0.5 | 0.05, 0.06, 0.06 | 0.11, 0.09, 0.08 | Met |
+| Their CPU seconds a GB | 3 | 4.8, 5.0, 5.2 | 5.6, 5.5, 5.5 | **Missed** |
+| **One desk in a warm office** | | | | |
+| 4K DPX, with one thread on eight cores, GB/s | 3.4 | 3.21, 2.93, 2.68 | 2.13, 1.99, 1.71 | **Missed** |
+| Its CPU seconds a GB | 1.5 | 1.8, 2.0, 2.2 | 2.4, 2.6, 3.2 | **Missed** |
+| Its peak memory, MiB | 120 and eight frames: 390 | 280, 273, 262 | 132, 130, 121 | Met |
+| Frames of 300 KB on four cores, a second | 3,000 | 2,150, 1,650, 1,490 | 900, 1,030, 900 | **Missed** |
+| **One workstation, on noise and unshaped links** | | | Not run | |
+| A cold read, GB/s | 1.5 | 1.37, 1.37, 1.21 | | **Missed** |
+| A read from the local cache, GB/s | 2.4 | 1.93, 2.29, 1.63 | | **Missed** |
+| A large synced write, GB/s | 1.1 | 0.93, 0.91, 0.78 | | **Missed** |
+| The same on the bare disk | | 1.74, 1.86, 1.56 | | |
+| A synced save of 100 KB, p50, ms | 1.5 | 2.3, 2.4, 2.5 | | **Missed** |
+| Its p99, ms | 4 | 4.2, 4.4, 4.3 | | **Missed** |
+| A small save until a colleague reads it, p50, ms | 10 | 9.3, 8.7, 9.3 | | Met |
+| Small files created and synced, a second | 1,500 | 679, 697, 664 | | **Missed** |
+| A cold `ls -l` of 5,000 files, s | 0.2 | 0.14, 0.10, 0.13 | | Met |
+| A cold read of 4 KiB in mid-file, p50, ms | 5 | 3.6, 3.4, 4.1 | | Met |
+| Memory when idle, MiB | 30 | 44, 44, 43 | | **Missed** |
+| Its peak in the cold read, MiB | 120 | 177, 170, 174 | | **Missed** |
+| **Stores and long sequences** | | | | |
+| A store slowed to 150 Mbit/s, at 1 Gbit/s | 1.5 | 1.9† | | **Missed** |
+| [Memory after 100,000 frames](long-sequences.md#measured), over that after 5,000, in a debug build: the writer; the reader | 1.2 | 2.6†; 1.4† | 3.8†; 1.9† | **Missed** |
 
 ## Against e083d0a1
 

@@ -82,7 +82,7 @@ A `sendfile` whose program was slowed to 0.92, 0.58 and 0.39 rose to 1.42, 0.68 
 The windows are why a second mapping now ends the helper. That was not timed again.
 **`sendfile` gained nothing there, and that is not explained.** The two builds differ in much else, and the helper was not timed alone on that machine. Nor were a whole mapping and later opens.
 
-It was then timed in turn with `d652dc00`, three times, on an idle machine of the same kind. Two frames of 840 MB get no helper, so they are the control.
+`4cd67a56` was then timed in turn with `d652dc00`, three times after a warm-up, on an idle machine of the same kind. Two frames of 840 MB get no helper, so they are the control.
 
 | | `d652dc00` | With the helper | The control: `d652dc00` | The newer build |
 |---|---|---|---|---|
@@ -91,7 +91,7 @@ It was then timed in turn with `d652dc00`, three times, on an idle machine of th
 | Windows mapped by one thread | 0.96, 0.96, 0.85 | 0.82, 0.84, 0.87 | 1.28, 1.24, 1.16 | 1.32, 1.15, 1.22 |
 | Rows | 0.27, 0.25, 0.26 | 0.25, 0.25, 0.27 | | |
 
-So it was removed. A whole mapping and later opens, where the busy machine had gained most, were not timed there. Why the two machines disagree is not known.
+So it was removed. [Sixteen threads](takeover.md#what-a-crash-leaves-behind) showed no clear change. A whole mapping and later opens, where the busy machine had gained most, were not timed there. Why the two machines disagree is not known.
 
 ## What is left: a program's first open
 
