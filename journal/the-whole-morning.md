@@ -148,3 +148,13 @@ Only such machines can show whether that was the overloaded hub's doing or their
 is one office of 367, packed thirteen to two cores as before, for three minutes.
 
 [That run](upkeep.md#on-separate-machines) found a search for ports in the kernel, and left one more question for the same machines: without it, does an overloaded office recover? [It does](upkeep.md#the-office-that-does-not-recover).
+
+## Three more questions for separate machines
+
+The store's window has since been [taught to tell noise from a queue](a-noisy-uplink.md), but against a model whose noise was guessed. One machine of 32 cores has neither that noise nor the cores for the room.
+
+1. **Does one store now fill a real uplink of 1 Gbit/s and 20 ms for a few readers, and does their office stay with it?** The least that answers it is about a dozen small machines:
+   three replicas, two stores, two disks, a writer or two, three readers and a packed machine in each office. They also rehearse the three offices and the person who scrubs,
+   and try a mount's takeover in mid-read.
+2. **Do 80 readers finish the 200 GB in 0.50 floors, with no gap over half a second?** That needs a machine for each reader, and is asked only once the first is answered.
+3. **What do they feel when the leader and the store in use are lost together?** The same machines answer it, with a shorter stretch.
