@@ -31,7 +31,10 @@ the check beside the PUT gave 273 to 281, serving from memory 272 to 283, and sp
 
 ## Syncs
 
-A new file is not on the disk until its first save, so a sync of its attributes before that protects nothing. They now go with that save. A file that has been saved syncs them as before, and so does `rename`.
+I reasoned that a new file is not on the disk until its first save, so that a sync of its attributes before then protects nothing, and 1fe4e344 let them go with that save.
+That was wrong. The sync is what puts the new file on the disk, and the last release promises it ([W24](bugs/W24-unsynced-copy-and-time.md)). The journal's own sync, 10 to 20 ms later, hid the loss from
+W24's test on an idle machine. Under load that test failed 10 times in 12, and a new one, which freezes the mount as the call returns, 11 times in 12. With the change taken out, both passed 100 times.
+So `tar` again syncs 3.8 times for each file, as in the last release.
 
 The mount's syncs were counted with `perf stat`, for `tar -x` of 2,000 files of up to 4 KB and `cp` of 24 frames of 8 MiB. Other work shared the disk, so trust the counts, and not the times.
 
@@ -39,7 +42,7 @@ The mount's syncs were counted with `perf stat`, for `tar -x` of 2,000 files of 
 |---|---|---|
 | `tar`, 990f25c7 | 3.8 | 13.8, 12.8, 13.6 |
 | `tar`, with neither change below | 3.8 | 12.9, 15.8 |
-| Attributes go with the first save. Kept | 1.7 to 2.0 | 10.3, 9.4, 12.1 |
+| Attributes go with the first save. Taken out, as it broke a promise | 1.7 to 2.0 | 10.3, 9.4, 12.1 |
 | Also resting up to 200 ms between batches, while the queue keeps growing | 1.5 to 1.6 | 8.9, 8.8, 11.2, 10.7 |
 | Frames, 990f25c7 | 6.4 to 7.3 | 0.52, 0.61, 0.70 |
 | Frames, with `sync_file_range` in place of the early syncs | 4.2 to 4.9 | 0.54, 0.95, 0.44 |

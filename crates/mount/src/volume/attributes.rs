@@ -303,7 +303,7 @@ impl Volume {
         mut unconfirmed: Option<&mut Option<OpId>>,
         mut check: impl FnMut(&Attributes) -> Result<()>,
     ) -> Result<()> {
-        let (node, is_synced_later) = self
+        let (node, is_scratch) = self
             .ask(|locked| {
                 check(&current_attributes(locked, number)?)?;
                 self.workstation.check_room_to_change()?;
@@ -322,15 +322,12 @@ impl Volume {
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
                 }
-                let node = inode.node;
-                let is_unsaved =
-                    draft.is_some() && drive.stat(now, node).is_ok_and(|it| it.saved.is_none());
-                Ok((node, is_unsaved || drive.has_temporary_name(node)))
+                Ok((inode.node, locked.drive.has_temporary_name(inode.node)))
             })
             .await?;
         self.drop_attributes(node, Some(number));
-        // A new file is not on the disk until its first save, which syncs this too. So does a scratch file's rename.
-        if !is_synced_later {
+        // The coming rename syncs a scratch file.
+        if !is_scratch {
             self.durable().await?;
         }
         Ok(())

@@ -456,6 +456,20 @@ fn w24_a_copy_into_a_synchronous_file_and_a_time_set_on_a_draft_survive_a_crash(
     assert_eq!(fs::metadata(a.path("p/new")).unwrap().modified().unwrap(), time);
 }
 
+/// The mount is frozen as the call returns, so no later sync can stand in for the call's own.
+#[test]
+fn w24_a_time_set_on_a_new_file_is_on_the_disk_as_the_call_returns() {
+    let (studio, a) = alone_with_file();
+    let mount = nix::unistd::Pid::from_raw(studio.node(&a.name).unwrap().pid.unwrap() as i32);
+    let (mut stamped, time) =
+        (File::create(a.path("p/new")).unwrap(), UNIX_EPOCH + Duration::from_secs(7));
+    stamped.write_all(b"unsaved").unwrap();
+    stamped.set_modified(time).unwrap();
+    nix::sys::signal::kill(mount, nix::sys::signal::SIGSTOP).unwrap();
+    studio.crash_and_restart(&a.name);
+    assert_eq!(fs::metadata(a.path("p/new")).unwrap().modified().unwrap(), time);
+}
+
 #[test]
 fn w23_calls_that_race_with_removals_never_fail_as_stale() {
     const CALLS: u64 = 1500;
