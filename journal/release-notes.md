@@ -2,6 +2,72 @@
 
 These are the notes that came with each release, in full. [The changelog](../CHANGELOG.md) keeps what an upgrader must know.
 
+## Release 1
+
+[The changelog](../CHANGELOG.md#release-1) has the steps of this upgrade.
+
+### Reading
+
+- Large frames that are played fast are served by the kernel itself, on Linux 6.9 or later. That takes up to 150 MiB more for 4K, and such a read no longer spares the author a notice if you delete the frame. The package enables `rushes-passthrough.socket` for it: see [what that allows](../docs/security.md#passthrough).
+- Pictures decode with a fifth less work, and a workstation's memory grows much less over a long sequence.
+- A program that reads flat out on a busy workstation no longer has most of its blocks go round by the disk cache.
+- `cp -r` of a cold folder is read ahead, as playing it is.
+- Workstations with busy processors no longer flood their LAN or take their ports for slow. An office that keeps giving up machines wrongly waits up to 9 s for the next.
+- A player pauses for less when a colleague's machine is lost as the store restarts.
+- An uplink stays full when jitter or busy machines lengthen its round trips. Its queue may then be up to 35 ms longer. A room keeps reading ahead past a late block.
+
+### An office without the hub
+
+- Each workstation lists the folders that its office has lately read from, so that they open during a cut. It then has the keys of more files, all in its user's projects. `--list-ahead off` stops that.
+- Offline, a lock file or an exclusive lock has one holder among the workstations that can reach each other, and an edited file stays with its editor until it commits. A program that used to get such a lock may now get EEXIST or EAGAIN. `rushes status` names the holder, and `rushes office ignore DESK` overrides them.
+- `/.rushes-office/DESK/PROJECT` shows a colleague's saves before they commit, read-only, to the project's members in that office. It works while the uplink, the hub or the bucket is away.
+
+### Restarts and upgrades
+
+- On Linux 6.9 or later, readers, working folders and locks [outlast a crash of the mount](../docs/upgrading.md). `rushes restart` also keeps files that are half written.
+- Releases are numbered, and install side by side. From this one on, workstations follow their studio to the next by themselves. `admin machines` and the console show what each machine runs.
+
+### Pipelines and farms
+
+- [Python's bytecode](../docs/pipelines.md#shared-software) stays on its machine, so a shared package can be imported by many at once, upgraded and removed. If you have set `local-names` or `cache-names`, add `__pycache__/*.pyc`.
+- Two new files with one name and the same bytes are one version, unless they are locks. `history` has the new kind `duplicate` for the second.
+- `rushes admin project` makes a project case-sensitive, so that conda installs there, and has a hard link make a copy by reference.
+- `--wait-for-hub all` no longer asks the hub about each part of each path. A thread that is busy on the drive now sees [what was confirmed](../docs/pipelines.md#render-nodes) before each call, and other commits within 0.4 s. If a desk hands work to a farm's long-lived workers, run `rushes sync` first. That, and a `close` that waits for the hub, may take up to 0.4 s longer while a distant node is busy.
+- `rushes changes` no longer reports a folder whose name differs from the one given only in letter case.
+- `rushes invite --ephemeral` enrols [nodes that can be thrown away](../docs/pipelines.md#nodes-that-are-thrown-away). `invite` takes `--json`.
+- `import` [catches up](../docs/commands.md#importing-a-tree) with a source that is still in use, and names the owners and rights that it cannot keep.
+
+### Saves
+
+- You are told whenever your work is replaced, unless the saving process itself had loaded it and no other version. The added notices raise no pop-up, and a day's are one line. Expect them for `cp` or rsync out and back, and for an editor that reloads. So is the notice that another of your own SMB clients has replaced your save. Content is now compared at any size.
+- Publishing in turns commits, and the last publisher is told. A failed read cuts short the replacements that its program has open, so the file stays at its last save.
+- An outdated `mv` after another program's rename, a deletion over a former backup, and a queued save after a resolve now conflict.
+- The removal of an empty marker shows before any later save beside it. A git branch waits for its objects. You are told if a crash undoes the emptying of a file.
+- A write with `RWF_NOAPPEND` to a file that is open to append gives EOPNOTSUPP. In SQLite's `MEMORY` and `OFF` modes, what a crash finds unsaved is a conflict. A connection that closes in those modes no longer saves half of another's transaction.
+- `status` and `sync --archived` name the files that are never sent, such as `Thumbs.db`. Read that before you wipe a card.
+- Offline, `cp` and `mv` of files between projects need no bytes. A folder that a colleague has moved, and that was not listed since, gives EIO.
+- `reserve`, `pin` and `warm` have the hub confirm what has the path.
+- Over S3, a small save reaches a colleague in two trips to the bucket, where it took six. `tar` syncs half as often: a new file's attributes reach the disk with its first save.
+
+### SMB
+
+- A save whose close cannot be made out is a conflict. A stale save's resource fork conflicts with its data, so resolve both `NAME` and `._NAME`.
+- An unlock returns once its save is on the disk. On a gateway, an open waits for other people's unsent saves at that name. Watchers hear of changes in the folders below.
+
+### Administration
+
+- After a restore or a change of bucket, the hub looks for every version, asks every office for missing blocks, and names the rest to everyone. `sync --archived` waits for that. A studio that was ever restored makes this search once after the upgrade.
+- After a lost rename or deletion, a program must load what is back at either name before it replaces that. Every user is told of lost history, and no open or queued save follows its folder back into another project.
+- A purge's report and `admin status` name the backups, replicas, snapshots and audit lines that still have its names. Audit lines from before 990f25c7 are no longer blanked.
+- `restore --snapshot` refuses a snapshot of which part is hidden from you. Restoring a project no longer makes you its maker, and the command and the console say when that cancels a purge.
+- A restored version counts once in `usage`. A stopped workstation is no longer shown with saves that it had sent.
+- `hub override --alone` no longer goes on without the bucket unasked. A node no longer aborts as it exits.
+- Replacing or revoking a workstation no longer costs the hub of a large studio seconds, or splits an office while its key changes.
+- A leader hands over to a replica that is clearly nearer to the bucket. A hub of ten million files commits faster, and a workstation that reconnects no longer uploads its small saves again.
+- An office leaves a store that delivers far less than another. It uses first any store that was invited with its `--office`, so check `admin machines` for stores that have one.
+- A workstation on a fast, distant uplink is sent up to 24 MiB of padding when it connects, and less in a large office, so that its first read starts quickly. A store over S3 keeps up to 512 MiB in memory, so that offices share its reads.
+- Uploads are no longer sent twice when the link to the bucket turns slow, and a writer that pauses leaves no blocks unsent.
+
 ## 990f25c7
 
 From e083d0a1, [upgrade](../docs/upgrading.md) all the hub's replicas together, then the stores, then the workstations and peers. There is no going back.

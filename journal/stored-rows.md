@@ -82,3 +82,73 @@ A deletion has an `outdated_base` if it takes a colleague's version that was nev
 | `relinks` in a warm order | Eighth | A cut's maps and accepted paths |
 | Sent with a change | Eighth | Its reservation's token; the version of the data that a resource fork saw; that its writer still has the file open; the project that it was meant for, after a loss |
 | `ReportLoss`, `is_announced` in row `Z`, the notice `HistoryLost` | Eighth | That a workstation has found history missing, and every user has been told |
+
+## The version of each format, by release
+
+The column "Now" is release 1.
+
+| Stored | 0.1.0 | 55cb1c2 | 8cbe9d0 | 87b3e4c | 01544c6b | Now | What changed |
+|---|---|---|---|---|---|---|---|
+| Block | 1 | 1 | 1 | 1 | 1 | 1 | Since 87b3e4c also coded pictures and inline entries. Earlier releases refuse those blocks, and never misread them |
+| Record | 1 | 1 | 1 | 1 | 1 | 1 | |
+| Bucket | 1 | 1 | 1 | 1 | 1 | 1 | Without conditional writes, `v1/ballots/` has the votes on each segment |
+| Hub backup | 1 | 1 | 1 | 1 | 1 | 2 | e083d0a1 had the first. Each backup now has a slot that is never used again: parts `hub-ID-SLOT-NUMBER`, and `hub-shelf-ID-SLOT-manifest`. The slots of earlier releases are still read |
+| Raft log entry | 1 | 2 | 2 | 2 | 2 | 2 | Version 2 has a checksum. Version 1 is read as it is. The log's header also has the generation's rank, the last change of voters that was applied, any later standing that outdated the replica, and whether it has stopped to take the bucket's history. `TurnTimeBack` is a new command |
+| Ledger | 1 | 1 | 1 | 1 | 1 | 1 | Rows and fields were added with the editions |
+| [Edition of the hub's rules](#the-editions-of-the-ledger) | 1 | 2 | 3 | 4 | 5 | 8 | e083d0a1 had the sixth, and 990f25c7 the seventh. Since the fourth, a save belongs to a name |
+| Queue, with its large saves | 1 | 2 | 2 | 3 | 4 | 7 | e083d0a1 had the fifth, and 990f25c7 the sixth. Version 2 has end marks in its log. Version 3 addresses changes to names, not file ids. Versions 4 to 7 add fields to its rows. An earlier queue is converted at the next start |
+| [Cache](../docs/formats.md#the-cache) | 1 | 1 | 1 | 1 | 1 | 2 | Version 2 adds slabs. Earlier copies serve where they lie, until they are evicted |
+| Enrolment, addresses | 1 | 1 | 1 | 1 | 1 | 1 | The roster now has the hub's *standing*: its generation and voters, sealed by a hub. It also has a sealed *milestone*: a recent position and its time. |
+
+## Details of messages in release 1
+
+A store answers `Ailing` when its bucket fails a request, which is then tried at another. Its answer to a ping says
+whether it is impaired, and its news to other stores carries its stamp. A receipt carries the hub's epoch for
+the bucket, which `--new-bucket`, a restore and each round of the collector change.
+
+A receipt may name a `base`, an earlier version of the file, whose blocks it does not cover.
+
+The hub's query `Lock` gives the strongest lock that another machine holds on a file, and `WantedLock` the asker's own if another has just been refused.
+A lease's row ends with the request that was granted, the file's version then, and when another was last refused. A release ends it only if the same run of that
+workstation made that request earlier. A submission marked `carries_lock` passes the leases on earlier versions.
+
+Commands find a mount's control socket in the extended attribute `user.rushes.socket`, and a folder's id in `user.rushes.id`. Neither is stored. A folder that has `user.rushes.live` is [live](../docs/live.md).
+
+Gossip, by which an office's machines learn who is alive, is UDP on the peer port: a version byte, a
+message in the postcard encoding, and a BLAKE3 hash keyed for the office. After a workstation has been revoked, the key comes from the roster, or from a
+neighbour by `rushes-gossip-key`, with the ids of the revoked machines. Just after a change, hashes under up to two former keys come before the last. A member's `disk` is the same for every
+process of one computer. Its top 32 bits are set if that computer is unknown, and all but the last of them if the lab simulates it. Gossip that names a generation over 500 years ahead of the clock is ignored, and a keeper
+answers `Early` to an announcement whose generations are ahead of its roster.
+
+## The cache in release 1
+
+Copies lie in `cache/blocks/v2/N.slab`, each with a row in `N.index`. A protected copy, and any that version 1 left, is the file
+`cache/blocks/X/ID.LENGTH.STANDING.DAY`, where `X` is the id's first hex digit and `DAY` is the day of its last use, counted from 1970.
+So is every copy on a file system that cannot make holes.
+
+| Standing | Copy | Evicted |
+|---|---|---|
+| `r` | read or written here, or spare | first, down to an eighth of the cache |
+| `l` (in version 1 also `s`, `t`) | kept for the office | oldest first; before spares once unused for five days |
+| a capital | protected: synced, and perhaps not yet in the store | never; at most 80% of the cache |
+
+`cache/pins/` lists blocks that are never evicted. A block's slot is the first 12 bits of its id. A mount
+holds an `flock` on the cache's folder, and on `cache.lock` beside it.
+
+## Every object in the bucket in release 1
+
+| Object | Holds |
+|---|---|
+| `v1/id` | The bucket's random name |
+| `v1/blocks/AB/ID` | One sealed block |
+| `v1/spare/ID/N` | The same, stored again while list N barred its name |
+| `v1/barred/N/PART`, `v1/doomed/N-BATCH` | The names that round N may delete, and those whose DELETE may be on its way: a version byte (1), a hash, and eight bytes for each. See `format/src/bars.rs` |
+| `v1/ended/N` | Nothing. A later list has replaced list N |
+| `v1/stamps/AB/NAME` | Nothing. A store leaves one after storing blocks, and keeps the bucket's id and `NAME` in `bucket-stamp` in its data folder. `bucket-stamp.seen` holds another store's latest in the same way, and the hub keeps one too |
+| `v1/objects/NAME` | The hub's backups. Each manifest names the segment at which it ends. `hub-register-…` and `hub-log-…`, of 01544c6b, are only read |
+| `v1/log/CHAPTER/N` | Segment N of the hub's log, written only once. A chapter has 10,000 |
+| `v1/log/CHAPTER.gone` | Nothing. It is written at least a day before the chapter is deleted, and must stay |
+| `v1/reserve-deletions`, `v1/reserve-rounds` | In a folder, 3 and 2 MiB that only deletions and rounds may use |
+| `v1/probe`, `v1/reserve` | A test of conditional writes; and in a folder, 4 MiB that are freed for the log and those lists if the disk fills |
+| `v1/never-written` | No such object exists. A store deletes it as it starts, to learn whether it can delete |
+| `v1/whole/` | Marks of earlier releases. Nothing reads them |
