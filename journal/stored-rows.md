@@ -97,7 +97,7 @@ The column "Now" is release 1.
 | Ledger | 1 | 1 | 1 | 1 | 1 | 1 | Rows and fields were added with the editions |
 | [Edition of the hub's rules](#the-editions-of-the-ledger) | 1 | 2 | 3 | 4 | 5 | 8 | e083d0a1 had the sixth, and 990f25c7 the seventh. Since the fourth, a save belongs to a name |
 | Queue, with its large saves | 1 | 2 | 2 | 3 | 4 | 7 | e083d0a1 had the fifth, and 990f25c7 the sixth. Version 2 has end marks in its log. Version 3 addresses changes to names, not file ids. Versions 4 to 7 add fields to its rows. An earlier queue is converted at the next start |
-| [Cache](../docs/formats.md#the-cache) | 1 | 1 | 1 | 1 | 1 | 2 | Version 2 adds slabs. Earlier copies serve where they lie, until they are evicted |
+| [Cache](#the-cache-in-release-1) | 1 | 1 | 1 | 1 | 1 | 2 | Version 2 adds slabs. Earlier copies serve where they lie, until they are evicted |
 | Enrolment, addresses | 1 | 1 | 1 | 1 | 1 | 1 | The roster now has the hub's *standing*: its generation and voters, sealed by a hub. It also has a sealed *milestone*: a recent position and its time. |
 
 ## Details of messages in release 1
