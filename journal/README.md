@@ -61,8 +61,6 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Names and addresses](names-and-addresses.md)
 - [Busy processors start no flood](busy-processors.md)
 - [An office that has lost the hub](cut-office.md)
-- [Nodes that can be thrown away](ephemeral-nodes.md)
-- [An import that catches up](catching-up.md)
 
 ## The uplink, stores and the bucket
 
@@ -101,10 +99,15 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [A full disk: room that the journal owns](full-disk.md)
 - [LAN-first against store-first](lan-first.md)
 - [Growing files](growing-files.md)
-- [Waiting for the hub](waiting-for-the-hub.md)
-- [Software that lives on the drive](shared-software.md)
 - [Telling watchers of colleagues' changes](watching.md)
 - [Programs outlive their mount](takeover.md)
+
+## Pipelines and imports
+
+- [Waiting for the hub](waiting-for-the-hub.md)
+- [Software that lives on the drive](shared-software.md)
+- [Nodes that can be thrown away](ephemeral-nodes.md)
+- [An import that catches up](catching-up.md)
 
 ## The hub
 
@@ -132,8 +135,11 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Sharing a mount through Samba](samba.md)
 - [A gateway with a workstation for each person](gateway.md)
 
-## Tests and reviews
+## The tests
 
+- [What each test checks](what-each-test-checks.md)
+- [How the benchmarks and chaos work](lab-methods.md)
+- [The lab's network](lab-network.md)
 - [The simulator, and what it found](simulator.md)
 - [A checker that began with no excuses](a-checker-with-no-excuses.md)
 - [Planted bugs](planted-bugs.md)
@@ -143,7 +149,11 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [The promises, checked from outside](promise-check.md)
 - [Testing that released data still opens](released-data.md)
 - [Making the tests quick, and a good commit pass them](reliable-ci.md)
-- [The lab's network](lab-network.md)
+
+## Reviews and independent trials
+
+The testers and reviewers in these pages are language models that had not written the code in question.
+
 - [A review of the tests that the fixes changed](changed-tests.md)
 - [Reading the code against what it relies on](review.md)
 - [A second review of access](access-review.md)
@@ -164,8 +174,9 @@ Each page records one decision: the problem, the options with their numbers, wha
 ## Earlier releases
 
 - [What each release changed](release-notes.md)
+- [Upgrading from the early releases](earlier-upgrades.md)
 - [Earlier figures](earlier-figures.md)
 - [Measurements](measurements.md)
 - [Measuring on pictures](measuring-pictures.md)
 - [What the fixes since 87b3e4c cost](cost-of-correctness.md)
-- [The rows of the queue and the ledger, by the version that added them](stored-rows.md)
+- [The rows and versions of each format](stored-rows.md)

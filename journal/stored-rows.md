@@ -1,4 +1,4 @@
-# The rows of the queue and the ledger, by the version that added them
+# The rows and versions of each format
 
 [The formats](../docs/formats.md) give each format's version, and the code that defines it.
 
