@@ -85,6 +85,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [A save belongs to a name](a-save-belongs-to-a-name.md)
 - [Bases on disk, and markers](bases-on-disk.md)
 - [Joining the steps of a save](joining-save-styles.md)
+- [The corner cases of saving](corner-cases.md)
 - [Slow saves that meet other people's files](slow-saves.md)
 - [Silence needs proof](silence-needs-proof.md)
 - [One room for guesses](one-room-for-guesses.md)

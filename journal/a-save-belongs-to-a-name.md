@@ -14,7 +14,7 @@ save got. Mending seeds one at a time did not converge: six were still known, an
 | Patch the six | Each patch had uncovered the next, with no end condition |
 | Apply the hub's rules to the queue, to predict verdicts | A losing save vanishes from its name while it is queued. It needs history that workstations lack, and is quadratic |
 | Names that never follow a rename | Simplest, but a rename during a colleague's edit would be a conflict |
-| **Names that keep their last version, and only an edit follows** | Chosen: [docs/saves.md](../docs/saves.md) |
+| **Names that keep their last version, and only an edit follows** | Chosen: [the rules](corner-cases.md) |
 
 It was checked as a model first (`crates/ledger/tests/names_model`, from ca01cac), with folders, misses, renders and placeholders.
 The model catches each of 22 planted bugs within five calls.

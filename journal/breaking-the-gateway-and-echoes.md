@@ -7,7 +7,7 @@ A model that had written none of them tried these, and reviewed the checks that 
 | Change | Verdict |
 |---|---|
 | The visitor's reels are no sequence | As strict |
-| The guard lets a user create where another had emptied the name | Right: [others start afresh](../docs/saves.md#the-base). A process's own base still binds |
+| The guard lets a user create where another had emptied the name | Right: [others start afresh](../docs/semantics.md#the-base). A process's own base still binds |
 | A save at a name that work had left is its maker's | Too wide: it held after the work had come back and been taken again, so one user's load could excuse another. Narrowed |
 | Any backup of work that was set aside just goes | Too wide: a file that its author has only renamed is no backup. Narrowed. **An older excuse still covers the first name that it was given** |
 | A slow `reserve` may have extended the last reservation | Too wide: it held for another scope, and for a command that began after the end. Narrowed, with a test |

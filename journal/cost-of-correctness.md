@@ -124,7 +124,7 @@ These costs have not been timed:
 
 - A replica reads its whole state when it starts, and a lone replica syncs twice for each commit.
 - A handle that can write reads past the page cache.
-- A colleague's file of up to 1 MiB is read past the page cache until you have [loaded](../docs/saves.md#the-base) it.
+- A colleague's file of up to 1 MiB is read past the page cache until you have [loaded](../docs/semantics.md#the-base) it.
 - An unlock that follows a write waits for a sync.
 
 Outages and churn were last compared at the earlier `daee7d2`, in the same way. The host was busiest in the third run of each build.

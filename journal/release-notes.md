@@ -186,7 +186,7 @@ Everything that is stored opens with no further step, and there is no going back
 ### Reading
 
 - `rushes live` lets colleagues in any office read a new file [while it grows](../docs/live.md).
-- With [`--wait-for-hub`](../docs/saves.md#render-farms), a farm's task finds the frames of one that has just ended on another node.
+- With [`--wait-for-hub`](../docs/pipelines.md#render-nodes), a farm's task finds the frames of one that has just ended on another node.
 - [4K reads faster](earlier-figures.md#playing), for less CPU, also with `O_DIRECT`, several threads or a mapping. A fast stream takes more memory.
 - One workstation can fill a 10 Gbit/s uplink. In a small office, it opens more connections to a distant store, and [sooner](../docs/install.md#a-distant-store).
 - Serving peers takes less CPU from Linux 6.5 on. `threads` now defaults to one for two cores, from 2 to 4.
@@ -272,7 +272,7 @@ Everything that is stored opens with no further step, and there is no going back
 
 ### Saves and conflicts
 
-- Only [listed names](../docs/saves.md#backups-that-programs-make) are backups, so `mv scene.new scene.json` is checked like any save.
+- Only [listed names](../docs/semantics.md#backups-that-programs-make) are backups, so `mv scene.new scene.json` is checked like any save.
   A backup replaces only an earlier backup of its file, and never conflicts with one, however slow the save.
 - When a program renames its own file to a backup as it saves, history and conflicts stay at the file's name. If it is killed just then, so does the file.
   A rename for good to `.bak` or `.old` is still a move.
@@ -307,7 +307,7 @@ Everything that is stored opens with no further step, and there is no going back
 - A new file, or an outdated deletion, conflicts with an old version that has come back to its name meanwhile, by a resolve or a rename.
 - A marker, or any new empty file, is held while a damaged or refused save is kept beside it or one folder down, until that file is saved again or the kept one is deleted.
 - A name that ends in `-shm` is sent like any other, unless it is a database's.
-- Only [loading](../docs/saves.md#the-base) a colleague's version lets a program that knew an older one replace it. An open, a peek, a
+- Only [loading](../docs/semantics.md#the-base) a colleague's version lets a program that knew an older one replace it. An open, a peek, a
   lock, an append, a child's edit, a copy to a backup, a resolve in the colleague's favour and a minute's wait no longer do.
 - Reading ahead with `posix_fadvise` is no load, and a peek is not enough to write over more than half of a file in place.
 - A change in place to a save that has become a side is a conflict too.
@@ -579,11 +579,11 @@ Everything that is stored, queued saves included, opens with no further step. Th
 
 ### Safer saves
 
-- [A save is checked at its name](../docs/saves.md). A program that found no file, renamed its file or used a
+- [A save is checked at its name](../docs/semantics.md#the-base). A program that found no file, renamed its file or used a
   temporary-looking name no longer overwrites a colleague, and a deletion no longer follows a colleague's rename.
   A late save in a folder that a colleague has replaced conflicts with the file that now has its path.
 - A file with a temporary name goes to the trash if a program other than its writer deletes it.
-- [Render farms](../docs/saves.md#render-farms) work: machines can render a shot in turn, empty placeholders
+- [Render farms](../docs/pipelines.md#render-farms) work: machines can render a shot in turn, empty placeholders
   give way to frames, and a `DONE` marker arrives after its frames.
 - Several machines can open, lock and append to one log.
 - A conflict shows when each side was saved. A restored folder leaves earlier deletions in the trash.
