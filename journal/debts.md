@@ -64,3 +64,9 @@ Eighty readers of one sequence at 100 Mbit/s took 1.035, 1.030 and 1.030 floors,
 - Beside copies, only a name tells them apart, so names lower a copier's standing. A copy then gets an eighth of a loader's share. Copies also end last, and one that waits for each file in turn may leave the link idle, which may be what `copies` shows.
 - Processes of one name share a debt, or `xargs` would have no end of newcomers. So a program that loads and scrubs at once scrubs on a loader's share. Samba's processes each have their own.
 - The one scrub of 5.2 times in ten fresh seeds was not traced. In other rooms the slowest was the first, among everybody's first frames.
+
+## How it stands in release 1
+
+Each block that is read ahead has a stride, which comes from its program's debt. A program's threads and streams divide their machine's one share.
+A seek by a program that owes little is due now, though seeks are soon held to five ninths of the link. Other reads share it in inverse proportion to their strides.
+Saves, pins, repair and warming follow, and each leaves a little for those after it. Reads from the bucket and from peers keep the same order.

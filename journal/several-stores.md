@@ -103,3 +103,9 @@ Three offices that read 312 blocks together cost MinIO 324 reads. Seventy second
 - A machine that alone cannot reach the first store uses the second, beside its office's schedule.
 - Only pulls are timed. A store that is slow only at taking blocks in is not left, nor is one whose link to S3 has been slow since it started.
 - The spare's schedule has not measured the uplink, and starts as slowly as a restarted store's.
+
+## How it stands in release 1
+
+An office comes back to a store once that has been well for three seconds. One that it left for being slow is tried again after 20 seconds, and then ever more seldom.
+When an office moves to another store, one large upload goes first. The others that were under way are sent again only if it ends before they do.
+Offices that pull a block from one store within seconds of each other share one read of S3. Where only bulk deletes or their checksums are refused, a store deletes one object at a time.

@@ -136,3 +136,8 @@ thousands of handshakes. Two rounds of noise in one such lab would tell.
 | 9103 | `6df9b110` | 2.63 | 3.18 | 0.530 | 0.90 | 26 | 97% | 742 |
 
 The processors were the limit, and the host starved the last pair. So these runs do not tell whether separate machines would meet the goals.
+
+## How it stands in release 1
+
+Each keeper gives three copies to the blocks of its slots that were used most lately, within the office's room and a repair budget: the **working set**.
+Today's work gets fewer if it does not fit. One copy is the **first**, which a full cache evicts last. A copy keeps its block's age. Of older blocks a keeper knows only who has them.
