@@ -47,7 +47,7 @@ These are the notes that came with each release, in full. [The changelog](../CHA
 - `status` and `sync --archived` name the files that are never sent, such as `Thumbs.db`. Read that before you wipe a card.
 - Offline, `cp` and `mv` of files between projects need no bytes. A folder that a colleague has moved, and that was not listed since, gives EIO.
 - `reserve`, `pin` and `warm` have the hub confirm what has the path.
-- Over S3, a small save reaches a colleague in two trips to the bucket, where it took six. `tar` syncs half as often: a new file's attributes reach the disk with its first save.
+- Over S3, a small save reaches a colleague in two trips to the bucket, where it took six.
 
 ### SMB
 
