@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use super::desk::rushes;
 use super::record::{Clock, Reading, Written};
-use crate::load::SaveStyle;
+use crate::load::{Content, SaveStyle};
 use crate::parallel;
 use crate::pictures::{self, Camera, Slate, to_log};
 
@@ -53,6 +53,9 @@ pub struct Write {
     /// How many share the work
     #[arg(long, default_value = "1")]
     writers: std::num::NonZeroUsize,
+    /// Fill frames of the same size with noise, which cannot be compressed
+    #[arg(long)]
+    noise: bool,
 }
 
 impl Reel {
@@ -86,7 +89,15 @@ impl Reel {
         let (blue, red) = rest.split_at(green.len());
         let pixels = red.iter().zip(green).zip(blue);
         let words = pixels.map(|((r, g), b)| code(r) << 22 | code(g) << 12 | code(b) << 2);
-        let picture = Vec::from_iter(words.map(u32::to_le_bytes)).into_flattened();
+        self.framed(frame, size, Vec::from_iter(words.map(u32::to_le_bytes)).into_flattened())
+    }
+
+    fn noise(self, frame: u32, size: (u32, u32)) -> (Vec<u8>, u64) {
+        let content = Content::new(xxh3_64_with_seed(&frame.to_le_bytes(), self.seed));
+        self.framed(frame, size, content.bytes(size.0 as usize * size.1 as usize * 4))
+    }
+
+    fn framed(self, frame: u32, size: (u32, u32), picture: Vec<u8>) -> (Vec<u8>, u64) {
         let hash = xxh3_64(&picture);
         ([self.header(frame, size, hash), picture].concat(), hash)
     }
@@ -147,9 +158,10 @@ impl Reel {
     }
 }
 
-pub fn write(Write { drive, stills, reel, writer, writers }: &Write) -> Result<Written> {
+pub fn write(Write { drive, stills, reel, writer, writers, noise }: &Write) -> Result<Written> {
     let (stills, began) = (pictures::load_stills(stills)?, Instant::now());
     let camera = Camera::new(&stills, reel.seed, false);
+    let size = (camera.width as u32, camera.height as u32);
     fs::create_dir_all(reel.path(drive, 0).with_file_name(""))?;
     let frames = Vec::from_iter(0..reel.frames);
     let batches = frames.chunks(FRAMES_PER_BATCH).skip(*writer).step_by(writers.get());
@@ -158,9 +170,14 @@ pub fn write(Write { drive, stills, reel, writer, writers }: &Write) -> Result<W
         let mut hashes = Vec::new();
         for &frame in *batch {
             let shot = (frame / FRAMES_PER_SHOT).into();
-            let light = camera.shoot(Slate { shot, take: 0, frame: frame.into() });
-            let (bytes, hash) =
-                reel.dpx(frame, (camera.width as u32, camera.height as u32), &light);
+            let (bytes, hash) = match noise {
+                true => reel.noise(frame, size),
+                false => reel.dpx(
+                    frame,
+                    size,
+                    &camera.shoot(Slate { shot, take: 0, frame: frame.into() }),
+                ),
+            };
             SaveStyle::Truncate.save(&reel.path(drive, frame), &bytes)?;
             hashes.push(hash);
         }
