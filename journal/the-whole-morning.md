@@ -158,3 +158,7 @@ The store's window has since been [taught to tell noise from a queue](a-noisy-up
    and try a mount's takeover in mid-read.
 2. **Do 80 readers finish the 200 GB in 0.50 floors, with no gap over half a second?** That needs a machine for each reader, and is asked only once the first is answered.
 3. **What do they feel when the leader and the store in use are lost together?** The same machines answer it, with a shorter stretch.
+
+The first run raised a fourth. On a noisy machine the store resent 1 to 2% of its bytes with the link a third empty, and each resending cut its slack.
+**Are those packets lost at all, and what does the store gain by not believing them?** The lab's freezes stop a process and not its kernel, so they cause no resending.
+The least that answers it is one store that feeds two small offices at once, each by another rule, so that both meet the same noise.
