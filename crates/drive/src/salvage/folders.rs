@@ -49,7 +49,9 @@ impl Drive {
         if self.queue.making(folder).is_some() || self.nodes.merged_into(folder) != folder {
             return;
         }
+        // Its parent may have merged since, and a second loss makes the hub forget the old id.
         let place = self.last_known_place(folder);
+        let place = place.map(|it| Place { folder: self.nodes.merged_into(it.folder), ..it });
         let recovered_in = |above| Place {
             folder: above,
             name: Name::new(format!("recovered {folder}")).expect("a valid name"),

@@ -386,3 +386,20 @@ fn calls_870001433_a_fresh_start_at_a_name_is_none_for_an_open_file_that_has_lef
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/g")), (vec!["/p/g".into()], "bob+ann".into()));
 }
+
+#[test]
+fn calls_1000000528_a_file_that_was_loaded_is_no_backup_though_its_name_recalls_another() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    ["p/f.a", "p/f.new"].iter().for_each(|it| b.write(&process(), it, "bob"));
+    sync(&mut b, &mut a);
+    ["p/f.a", "p/f.new"].iter().for_each(|it| _ = a.read(&editor, it));
+    a.rename(&editor, "p/f.a", "p/f.new").unwrap();
+    a.write(&editor, "p/f.a", "next");
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f.new");
+    b.write(&process(), "p/f.new", "later");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f.new").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f.new"]);
+}

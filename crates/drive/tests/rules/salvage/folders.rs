@@ -92,6 +92,30 @@ fn v9_a_folder_that_has_merged_leaves_no_listing_behind() {
 }
 
 #[test]
+fn o182_a_lost_folder_is_made_again_in_what_its_parent_has_merged_with() {
+    let (hub, mut a, mut b) = pair();
+    let first_backup = hub.back_up();
+    ["p/d", "p/d/e"].iter().for_each(|folder| _ = a.mkdir(folder).unwrap());
+    a.write(&process(), "p/d/lost", "ann");
+    a.sync();
+    a.stall_uploads_from = 4;
+    a.write(&process(), "p/d/e/work", "slow upload");
+    a.disconnect();
+    lose(&hub, &first_backup, [&mut b]);
+    b.mkdir("p/d").unwrap();
+    b.sync();
+    let second_backup = hub.back_up();
+    // The recovered save has its folder made again, which merges with Bob's.
+    a.connect();
+    (0..4).for_each(|_| a.sync());
+    // The hub then forgets that merge too.
+    lose(&hub, &second_backup, [&mut a, &mut b]);
+    a.stall_uploads_from = u64::MAX;
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/d/e/work"), ["slow upload"]);
+}
+
+#[test]
 fn a31_a_lost_save_stays_in_its_project_though_its_folders_move_is_undone() {
     for moved_to in ["closed/d", "d"] {
         let (hub, mut a, mut b) = pair();
