@@ -221,6 +221,9 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
         writing.grounds.iter().any(|it| !it.own.has_read && was_here_by(it.at))
             && writing.name.0.ends_with(b"@")
     };
+    if writing.must_reload && writing.entitled == Some(old.op) {
+        return false;
+    }
     old.bytes.is_empty()
         || is_leftover()
         || (record.has_lost_history && old.author == machine && is_own_again())
@@ -338,7 +341,9 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
         && !(record.unmoved.contains(&(step.machine, turn.name.clone(), old.op))
             && step.conflict == Some(ConflictReason::BothCreated))
         && !writings.is_empty()
-        && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
+        && writings
+            .iter()
+            .all(|it| it.name == turn.name && it.entitled == Some(old.op) && !it.must_reload);
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));
     require!(
         step.conflict == Some(ConflictReason::ReservationEnded)

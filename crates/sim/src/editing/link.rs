@@ -188,6 +188,7 @@ impl Run {
             }
             travel(world).await;
             if self.delivers() && self.link.era.get() == era {
+                world.record.borrow_mut().note_undone(&missing);
                 return self
                     .with_drive(|drive, now| drive.handle_undecided(now, position, &missing));
             }

@@ -66,6 +66,7 @@ pub struct Knowledge {
     pub contents: Option<Contents>,
     /// Set if it read them.
     pub version: Option<OpId>,
+    pub read_at: Tick,
     /// What programs here had removed from the name by then, which it thus comes after.
     pub follows: Vec<Bytes>,
     /// Set if it has since found the name empty.
@@ -117,6 +118,9 @@ pub struct Writing {
     pub is_backup: bool,
     /// The version that it may replace with no conflict, where that is certain.
     pub entitled: Option<OpId>,
+    /// It read that version before a rename or a deletion at the name that the hub has lost. So it
+    /// must make a conflict with it instead (H41).
+    pub must_reload: bool,
     /// The machine's own reservation over the file when the program opened it.
     pub reservation: Option<Grant>,
 }
@@ -148,6 +152,10 @@ pub struct Removal {
     pub is_folder_gone: bool,
     /// The machine's disk has been put back to before it.
     pub is_of_lost_disk: bool,
+    /// The operation by which the hub took it.
+    pub sent_as: Option<OpId>,
+    /// The machine has heard that the hub has lost that.
+    pub is_undone: bool,
 }
 
 /// A `close`, an `fsync`, or the rename that ends a save.
@@ -250,6 +258,10 @@ impl Record {
                 || later.iter().any(is_moved_near))
     }
 
+    pub fn now(&self) -> Tick {
+        self.clock
+    }
+
     pub fn tick(&mut self) -> Tick {
         self.clock += 1;
         self.clock
@@ -292,6 +304,22 @@ impl Record {
         self.has_lost_history = true;
         self.seen.forget_all(&self.decided);
         self.private.clear();
+    }
+
+    pub fn note_removal_taken(&mut self, machine: MachineId, op: OpId, from: &rushes_ledger::Seen) {
+        let key = (machine, from.at.name.key(), Some(from.version));
+        for removal in &mut self.removals {
+            if (removal.machine, &removal.name, removal.version) == (key.0, &key.1, key.2) {
+                removal.sent_as.get_or_insert(op);
+            }
+        }
+    }
+
+    /// A machine has heard that the hub lacks these operations of its own.
+    pub fn note_undone(&mut self, missing: &BTreeSet<OpId>) {
+        for removal in &mut self.removals {
+            removal.is_undone |= removal.sent_as.is_some_and(|op| missing.contains(&op));
+        }
     }
 
     /// A program that found a name empty may not replace what a loss has brought back to it.

@@ -42,6 +42,7 @@ impl Process {
         let known = Knowledge {
             contents: Some(only(bytes)),
             version: Some(*version),
+            read_at: self.world.record.borrow().now(),
             has_read: true,
             ..Knowledge::default()
         };
@@ -87,6 +88,11 @@ impl Process {
             true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
             false => own.version.filter(|_| own.missed.is_none()),
         };
+        let is_here = |folder| at.is(drive, &Location { folder, ..at.clone() });
+        let must_reload = own.version.is_some()
+            && record
+                .removals(self.run.machine.id, &at.name.key())
+                .any(|it| it.is_undone && it.at > own.read_at && is_here(it.folder));
         let user = Some(self.run.user.borrow().get(drive, at))
             .filter(|_| !is_rerender && self.caller.uid == USERS[0]);
         let Knowledge { contents: users, missed, .. } = user.unwrap_or_default();
@@ -144,6 +150,7 @@ impl Process {
             found_none: present.is_none(),
             is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
+            must_reload,
             reservation: None,
         }
     }
