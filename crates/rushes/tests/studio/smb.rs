@@ -241,18 +241,22 @@ ann, bob, here, there = 1, 2, '{}', '{}'",
 }
 
 /// Samba closes half a file with no sign that its client has gone, and goes on with `sequel`.
-/// Returns the file and the sides of its conflict.
-fn after_closing_a_half(sequel: &str) -> (String, Vec<String>) {
-    let (gateway, _studio, a, b) = Gateway::up();
-    share(&b, &a, ["p/f"]);
+fn close_a_half(gateway: &Gateway, a: &Workstation, b: &Workstation, sequel: &str) {
+    share(b, a, ["p/f"]);
     let steps = format!(
         "client.send(b'hello'); get(ann); put(ann, b'half'); act_as(0)
 def await_verdict(): open(here + '/p/f').close()
 {sequel}"
     );
-    as_samba(&gateway, &a, &b, &steps);
+    as_samba(gateway, a, b, &steps);
     a.wait_for_status("open_files", 0);
-    sync(&a, &b);
+    sync(a, b);
+}
+
+/// The file and the sides of its conflict.
+fn after_closing_a_half(sequel: &str) -> (String, Vec<String>) {
+    let (gateway, _studio, a, b) = Gateway::up();
+    close_a_half(&gateway, &a, &b, sequel);
     let sides = b.conflicts().into_iter().map(|mut it| it["sides"][0]["file"].take());
     (b.text("p/f"), sides.map(|it| fs::read_to_string(it.as_str().unwrap()).unwrap()).collect())
 }

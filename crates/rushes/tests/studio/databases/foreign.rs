@@ -172,6 +172,33 @@ fn w106_a_later_log_is_a_conflict_however_it_arrives_and_can_be_chosen() {
 }
 
 #[test]
+fn w106_a_later_log_is_applied_to_a_plain_copy_of_its_database() {
+    let (studio, a, b) = Studio::pair();
+    let (added, changed) = (insert("home", 100), "update t set who = 'home'");
+    for (folder, work, is_at_once, rows) in [
+        ("added", &added[..], false, "ok\nfirst,home"),
+        ("added-at-once", &added, true, "ok\nfirst,home"),
+        ("changed", changed, false, "ok\nhome"),
+        ("changed-at-once", changed, true, "ok\nhome"),
+    ] {
+        let home = studio.scratch().join(folder);
+        create(&a.path(folder).join("db"), "wal");
+        a.sync();
+        a.shell(&format!("cp -a {folder} {home:?}"));
+        Connection::open(&home.join("db")).run(work);
+        let pause = if is_at_once { "true" } else { &format!("{RUSHES} sync .") };
+        a.shell(&format!(
+            "mv {folder} {folder}.old; mkdir {folder}; cp {folder}.old/db {folder}/db
+            {pause}; cp -a {home:?}/db-wal {folder}"
+        ));
+        sync(&a, &b);
+        assert_eq!(sql(&b.path(folder).join("db"), CHECK), rows, "{folder}");
+    }
+    sync(&b, &a);
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
 fn w106_a_database_that_is_copied_over_another_in_mid_transaction_is_never_read_alone() {
     let (studio, a, b) = Studio::pair();
     for (folder, option) in [("locked", "mode=rw"), ("unlocked", "nolock=1")] {
@@ -220,8 +247,60 @@ fn limit_w91_an_old_log_that_arrives_with_a_new_database_rolls_it_back_as_on_a_l
     sync(&a, &b);
     assert_eq!([local, sql(&b.path("new/db"), CHECK)], ["ok\nbob,first,logged"; 2]);
     sync(&b, &a);
-    let first = a.history("new/db").into_iter().find(|it| it["version"] == 1).unwrap();
-    assert_eq!(sql_on_copy(first["file"].as_str().unwrap().as_ref(), CHECK), "ok\nbob");
+    assert_eq!(first_version(&a, "new"), "ok\nbob");
+}
+
+/// The rows that the database in `folder` had at version 1.
+fn first_version(on: &Workstation, folder: &str) -> String {
+    let first = on.history(&format!("{folder}/db")).into_iter().find(|it| it["version"] == 1);
+    sql_on_copy(first.unwrap()["file"].as_str().unwrap().as_ref(), CHECK)
+}
+
+/// `a` has copied in a database with Bob's rows and an old `journal`, which a local disk applies.
+#[track_caller]
+fn assert_spoilt_as_on_a_local_disk(a: &Workstation, b: &Workstation, name: &str, journal: &Path) {
+    let local = on_a_local_disk(a, name, journal);
+    assert_ne!(local, "ok\nbob", "{name}");
+    sync(a, b);
+    assert_eq!(sql(&b.path(name).join("db"), CHECK), local, "{name}");
+    sync(b, a);
+    assert_eq!(first_version(a, name), "ok\nbob", "{name}");
+}
+
+#[test]
+fn limit_w91_so_does_a_journal_that_its_database_has_outgrown() {
+    let (studio, a, b) = Studio::pair();
+    let (small, large) = (insert("logged", 1), insert("logged", 100));
+    for (name, mode, journal, work) in [
+        ("x", "wal", "db-wal", &small[..]),
+        ("y", "wal", "db-wal", &large),
+        ("z", "delete", "db-journal", BEGIN_LARGE_UPDATE),
+    ] {
+        let (folder, old) = (studio.scratch().join(name), studio.scratch().join(journal));
+        create(&folder.join("db"), mode);
+        Connection::open(&folder.join("db")).run(work);
+        fs::copy(folder.join(journal), &old).unwrap();
+        sql(&folder.join("db"), &format!("update t set who = 'bob'; {}", insert("bob", 50)));
+        a.shell(&format!("mkdir {name}; cp {old:?} {name}"));
+        a.shell(&format!("dd if={folder:?}/db of={name}/db bs=1M status=none"));
+        assert_spoilt_as_on_a_local_disk(&a, &b, name, &old);
+    }
+}
+
+#[test]
+fn limit_w91_so_does_an_old_log_of_a_connection_that_stayed_open() {
+    let (studio, a, b) = Studio::pair();
+    for (name, work) in [("x", &insert("bob", 100)[..]), ("y", "create view v as select 1")] {
+        let (folder, old) = (studio.scratch().join(name), studio.scratch().join("db-wal"));
+        create(&folder.join("db"), "wal");
+        let mut connection = Connection::open(&folder.join("db"));
+        connection.run(&insert("logged", 100));
+        fs::copy(folder.join("db-wal"), &old).unwrap();
+        connection.run(&format!("update t set who = 'bob'; {work}"));
+        connection.close();
+        a.shell(&format!("cp -a {folder:?} .; cp -a {old:?} {name}"));
+        assert_spoilt_as_on_a_local_disk(&a, &b, name, &old);
+    }
 }
 
 #[test]

@@ -249,7 +249,13 @@ fn w60_a_close_after_which_samba_answers_in_another_share_is_a_conflict() {
 #[test]
 fn w60_nor_is_the_half_the_version_if_its_release_is_prompt() {
     let sequel = "os.chdir('/usr'); client.send(bytes(208)); await_verdict()";
-    assert_eq!(after_closing_a_half(sequel).0, "v1");
+    let (gateway, _studio, a, b) = Gateway::up();
+    close_a_half(&gateway, &a, &b, sequel);
+    assert_eq!(b.text("p/f"), "v1");
+    assert_told(
+        &a,
+        if b.conflicts().is_empty() { "was left unfinished" } else { "may be unfinished" },
+    );
 }
 
 #[test]
