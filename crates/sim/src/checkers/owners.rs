@@ -53,9 +53,9 @@ struct Work {
 }
 
 impl Work {
-    /// A backup makes up for the loss of another backup only.
-    fn is_lost_with(&self, name: &NameKey) -> bool {
-        self.homes.iter().all(|(_, other)| is_backup(other) && !is_backup(name))
+    /// A backup makes up for the loss of another backup only, and a conflict's side is none.
+    fn is_lost_with(&self, name: &NameKey, is_side: bool) -> bool {
+        self.homes.iter().all(|(_, other)| is_backup(other) && (is_side || !is_backup(name)))
     }
 }
 
@@ -157,7 +157,7 @@ impl Owners {
                 // Once that is told, the backups that are left are of nobody's work.
                 let is_told = work.homes.iter().all(|(_, name)| is_backup(name))
                     && work.owners.iter().any(|it| is_told_by(step, &user_of(it.machine), mark));
-                if is_told || work.is_lost_with(&turn.name) {
+                if is_told || work.is_lost_with(&turn.name, is_side(turn, mark)) {
                     self.check_loss(step, turn, mark)?;
                     lost.insert(mark);
                 }
@@ -180,12 +180,11 @@ impl Owners {
                 && (work.loaders.contains(by)
                     || work.takers.iter().all(|it| it.machine != by.machine))
         };
-        let is_side = turn.before.iter().all(|it| !it.bytes.contains(&mark));
         let warned = self.told_of_conflict.get(&(turn.folder, turn.name.clone()));
         let is_told = |owner: &Person| {
             let user = user_of(owner.machine);
             is_told_by(step, &user, mark)
-                || (is_side && warned.is_some_and(|it| it.contains(&user)))
+                || (is_side(turn, mark) && warned.is_some_and(|it| it.contains(&user)))
                 || self
                     .told_of_frames
                     .get(&(user, turn.folder))
@@ -261,6 +260,11 @@ impl Owners {
             it.is_set_aside &= it.homes.iter().all(|(_, name)| is_backup(name));
         });
     }
+}
+
+/// Whether a mark that the name showed before the step was only in a side of its conflict.
+fn is_side(turn: &Turn, mark: u32) -> bool {
+    turn.before.iter().all(|it| !it.bytes.contains(&mark))
 }
 
 /// The names to which the simulated programs move old content.
