@@ -403,3 +403,27 @@ fn calls_1000000528_a_file_that_was_loaded_is_no_backup_though_its_name_recalls_
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f.new"]);
 }
+
+#[test]
+fn calls_1000020989_reading_its_own_rewrite_gives_a_program_no_version_that_its_user_missed() {
+    let ((hub, mut a, mut b), first, editor) = (pair_with_file(), process(), process());
+    a.read(&first, "p/f");
+    let earlier = a.open_empty(&first, "p/f").unwrap();
+    a.put(&earlier, "first");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = a.open(&editor, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "unsaved");
+    a.close(&first, &earlier);
+    a.judge(|it, now| {
+        it.note_read(now, &editor, &it.reading_of_draft(opened.draft).unwrap(), BytesRead::ALL)
+    });
+    let again = a.open_empty(&editor, "p/f").unwrap();
+    sync(&mut a, &mut b);
+    resolve(&hub, &mut b, "p/f");
+    a.put(&again, "stale");
+    a.close(&editor, &again);
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), b.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}

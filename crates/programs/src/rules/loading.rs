@@ -216,8 +216,8 @@ impl Judge {
             && !self.has_missed(now, caller, &place, &memory);
         let stays_outdated = read.is_copied
             && shown.as_ref().is_some_and(|it| self.holds_older(now, caller, it, version));
-        let seen =
-            Seen { version, extent, is_bare, bytes: if is_rewritten { 0 } else { read.bytes } };
+        let bytes = if is_rewritten { 0 } else { read.bytes };
+        let seen = Seen { version, extent, bytes, is_bare, is_rewritten };
         let (owners, is_previewer) = (self.owners(caller), intent == Intent::Preview);
         self.bases.update(&place.spot(), &family(caller), |memory| {
             for owner in owners {
@@ -322,6 +322,7 @@ struct Seen {
     extent: Extent,
     bytes: u64,
     is_bare: bool,
+    is_rewritten: bool,
 }
 
 impl Memory {
@@ -332,7 +333,8 @@ impl Memory {
     fn note_read(&mut self, now: Now, caller: &Caller, owner: Owner, seen: Seen, is_shown: bool) {
         let old = self.of(owner, now);
         // A client that is new here may have come back under another name, with all that its user had.
-        if owner.is_client()
+        // And reading back an outdated rewrite shows nothing of the version that its user has missed.
+        if (owner.is_client() || (seen.is_rewritten && !is_shown))
             && old.is_none()
             && let Some(users) = self.behind_of(Owner::User(caller.uid))
         {
