@@ -137,6 +137,7 @@ async fn serve(config: Config, mount: Option<(MountPoint, MountOptions)>) -> Res
     let workstation = Workstation::start(config, rushes_mount::recover_databases).await?;
     let served = async {
         let Some((mount_point, options)) = mount else {
+            workstation.answer_colleagues();
             tracing::info!(name, "serving the office");
             tokio::select! {
                 () = stop => return Ok(()),
@@ -146,6 +147,7 @@ async fn serve(config: Config, mount: Option<(MountPoint, MountOptions)>) -> Res
             return Err(rushes_release::exec(&program.context("its new release has gone")?).into());
         };
         let mount = Mount::start(workstation.clone(), mount_point, &options)?;
+        workstation.answer_colleagues();
         tracing::info!(name, "the drive is at {}", folder.display());
         tokio::select! {
             () = mount.ended() => Ok(()),

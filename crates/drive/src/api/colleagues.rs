@@ -17,10 +17,16 @@ pub struct LockQuestion {
     pub(crate) is_unconfirmed: bool,
     /// The asker is creating a file, and would as well have opened one that was there.
     pub(crate) may_share: bool,
-    /// The asker has its own unsent save of a guarded file.
-    pub(crate) has_unsent: bool,
+    /// The asker has its own unsent save of a guarded file, or a reservation, or held the lock as it restarted.
+    pub(crate) ignores_saves: bool,
     /// `None` while the asker has the hub, which will see that it is up to date.
     pub(crate) seen: Option<SeenOffline>,
+}
+
+impl LockQuestion {
+    pub fn is_from_offline(&self) -> bool {
+        self.seen.is_some()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +50,8 @@ pub enum LockAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockObjection {
     Held,
+    /// It is inside this desk's reservation.
+    Reserved,
     /// This guarded file has a save that the hub lacks.
     Unsent(Name),
     /// This guarded file has a version that the asker lacks.

@@ -246,6 +246,7 @@ impl Drive {
             self.locks.owed.add(node, Cause::Unasked, &takers);
         }
         self.note_takers(node, takers);
+        self.locks.office.inherited.remove(&node);
         if mode == LockMode::Exclusive {
             self.locks.exclusive.entry(node).or_insert(self.queue.next_turn);
             self.judge_mut().note_locked(now, &shown);
@@ -452,6 +453,7 @@ impl Drive {
         let files = self.locks.files_of(node);
         self.locks.nodes.remove(&node);
         self.locks.left.retain(|it| it.0 != node);
+        self.locks.office.inherited.remove(&node);
         self.locks.exclusive.remove(&node);
         for file in files {
             let is_wanted = self.locks.holders(file).next().is_some();

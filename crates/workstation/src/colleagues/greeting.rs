@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rushes_format::MachineId;
 use rushes_hub_api::colleagues::Issue;
+use tokio::time::sleep;
 
 use super::links::{self, Unanswered};
 use super::list;
@@ -38,7 +39,8 @@ pub(super) async fn run(parts: Arc<Parts>) {
             Vec::from_iter(present.keys().copied().filter(|id| met.get(id) != present.get(id)));
         met = present;
         anew.iter().for_each(|id| colleagues.links.forget(*id));
-        let in_reach = links::in_reach(&parts);
+        let is_presuming = colleagues.links.presumed().is_some();
+        let in_reach = links::to_ask(&parts);
         let must_greet = parts.local.with_drive(|drive, _| {
             drive.set_colleagues_in_reach(in_reach);
             anew.iter().for_each(|id| drive.handle_greeting(*id));
@@ -56,6 +58,7 @@ pub(super) async fn run(parts: Arc<Parts>) {
         tokio::select! {
             changed = rosters.changed() => if changed.is_err() { return },
             _ = lists.changed() => {}
+            () = sleep(links::MEETING_TIME), if is_presuming => {}
             _ = states.changed() => states.mark_changed(),
         }
     }

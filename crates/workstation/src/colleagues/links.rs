@@ -1,4 +1,5 @@
 //! Calls to colleagues. One that has been silent for a second is passed over until it is heard again.
+//! One whose mount is restarting is waited for, as its locks and saves outlast that.
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
@@ -18,6 +19,11 @@ use crate::Parts;
 /// A second in all. A pause of this process's own uses up only one tick.
 const SILENCE_TICK: Duration = Duration::from_millis(100);
 const SILENCE_TICKS: u32 = 10;
+/// Five seconds in all. Gossip gives a machine up sooner than that, unless it is back.
+const RESTART_TICK: Duration = Duration::from_millis(20);
+const RESTART_TICKS: u32 = 250;
+/// By then gossip has told a workstation that has just started who is there.
+pub(super) const MEETING_TIME: Duration = Duration::from_millis(500);
 /// By then gossip has told of a machine that has called.
 const CALLER_MEMORY: Duration = Duration::from_secs(10);
 /// Online, colleagues seldom have anything more to say.
@@ -25,6 +31,9 @@ const MAX_IDLE_ONLINE: Duration = Duration::from_secs(10);
 
 pub(super) struct Links {
     pub identity: Identity,
+    started: Instant,
+    /// Those that the last run knew.
+    remembered: BTreeSet<MachineId>,
     state: Mutex<State>,
 }
 
@@ -35,6 +44,8 @@ struct State {
     /// Where each is reached, and when it last called.
     callers: HashMap<MachineId, (SocketAddr, Instant)>,
     silent: BTreeSet<MachineId>,
+    /// They have shown that the hub may lack their locks or saves.
+    adrift: BTreeSet<MachineId>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -42,13 +53,26 @@ pub(super) enum Unanswered {
     Silent,
     /// It runs a release that knows no colleagues.
     TooOld,
-    /// It is not running, or does not take this desk for a colleague.
-    Absent,
+    /// No process is there, or gossip has not said where it is.
+    Down,
+    Starting,
+    /// It does not take this desk for a colleague.
+    Estranged,
 }
 
 impl Links {
-    pub fn new(identity: Identity) -> Self {
-        Self { identity, state: Mutex::default() }
+    pub fn new(identity: Identity, remembered: BTreeSet<MachineId>) -> Self {
+        Self { identity, started: Instant::now(), remembered, state: Mutex::default() }
+    }
+
+    /// Those that may be there, though gossip has had no time to say so.
+    pub fn presumed(&self) -> Option<&BTreeSet<MachineId>> {
+        (self.started.elapsed() < MEETING_TIME).then_some(&self.remembered)
+    }
+
+    pub fn note_drift(&self, colleague: MachineId, is_adrift: bool) {
+        let adrift = &mut self.state.lock().adrift;
+        _ = if is_adrift { adrift.insert(colleague) } else { adrift.remove(&colleague) };
     }
 
     fn caller(&self, id: MachineId) -> Option<SocketAddr> {
@@ -88,6 +112,11 @@ pub(super) fn in_reach(parts: &Parts) -> BTreeSet<MachineId> {
     list.desks.keys().copied().filter(|id| address_of(parts, *id).is_some()).collect()
 }
 
+pub(super) fn to_ask(parts: &Parts) -> BTreeSet<MachineId> {
+    let presumed = parts.colleagues.links.presumed().into_iter().flatten().copied();
+    presumed.filter(|id| *id != parts.member.id).chain(in_reach(parts)).collect()
+}
+
 pub(super) fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
     let links = &parts.colleagues.links;
     let gossiped = || parts.swarm.office().roster().member(id).map(|it| it.address);
@@ -123,9 +152,44 @@ async fn call_anyway(
     colleague: MachineId,
     request: Request,
 ) -> Result<Response, Unanswered> {
+    let attempt = || call_once(parts, colleague, request.clone());
+    outlast_restart(attempt, || is_awaited(parts, colleague)).await
+}
+
+async fn outlast_restart<T, F: Future<Output = Result<T, Unanswered>>>(
+    mut attempt: impl FnMut() -> F,
+    is_awaited: impl Fn() -> bool,
+) -> Result<T, Unanswered> {
+    for _ in 0..RESTART_TICKS {
+        match attempt().await {
+            Err(Unanswered::Starting) => {}
+            Err(Unanswered::Down) if is_awaited() => {}
+            answer => return answer,
+        }
+        sleep(RESTART_TICK).await;
+    }
+    Err(Unanswered::Silent)
+}
+
+/// Whether one that is down may answer in a moment. A mount that is stopped leaves the roster at once.
+fn is_awaited(parts: &Parts, colleague: MachineId) -> bool {
+    let links = &parts.colleagues.links;
+    if parts.swarm.office().roster().member(colleague).is_none() {
+        return links.presumed().is_some_and(|it| it.contains(&colleague));
+    }
+    // The hub knows the locks of any other.
+    let may_object = !parts.hub.is_online() || links.state.lock().adrift.contains(&colleague);
+    may_object && parts.swarm.silence().is_none()
+}
+
+async fn call_once(
+    parts: &Parts,
+    colleague: MachineId,
+    request: Request,
+) -> Result<Response, Unanswered> {
     let links = &parts.colleagues.links;
     let own = parts.swarm.office().roster().member(parts.member.id).map(|it| it.address);
-    let (own, theirs) = own.zip(address_of(parts, colleague)).ok_or(Unanswered::Absent)?;
+    let (own, theirs) = own.zip(address_of(parts, colleague)).ok_or(Unanswered::Down)?;
     let silence = async {
         for _ in 0..SILENCE_TICKS {
             sleep(SILENCE_TICK).await;
@@ -135,7 +199,9 @@ async fn call_anyway(
         biased;
         answer = links.exchange((colleague, theirs), (own, request)) => match answer {
             Err(Error::NotOffered) => Err(Unanswered::TooOld),
-            answer => answer.ok().flatten().ok_or(Unanswered::Absent),
+            Err(Error::Unreachable { .. } | Error::Lost(_)) => Err(Unanswered::Down),
+            Ok(Some(Response::Starting)) => Err(Unanswered::Starting),
+            answer => answer.ok().flatten().ok_or(Unanswered::Estranged),
         },
         () = silence => {
             // After a cut, TCP's own retries are too far apart.
@@ -164,5 +230,27 @@ pub(super) async fn close_idle(parts: Arc<Parts>) {
         let is_idle = |used: &Instant| is_online && used.elapsed() > MAX_IDLE_ONLINE;
         state.open.retain(|_, (connection, used)| !connection.is_closed() && !is_idle(used));
         state.callers.retain(|_, (_, at)| at.elapsed() < CALLER_MEMORY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::Unanswered::*;
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn w121_a_colleague_that_is_restarting_is_asked_again_until_it_answers() {
+        let mut answers = [Err(Down), Err(Down), Err(Starting), Ok("held")].into_iter();
+        assert_eq!(outlast_restart(|| ready(answers.next().unwrap()), || true).await, Ok("held"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_has_left_is_passed_over_at_once_and_one_that_never_starts_in_the_end() {
+        let began = tokio::time::Instant::now();
+        assert_eq!(outlast_restart(|| ready(Err::<(), _>(Down)), || false).await, Err(Down));
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        assert_eq!(outlast_restart(|| ready(Err::<(), _>(Starting)), || false).await, Err(Silent));
     }
 }

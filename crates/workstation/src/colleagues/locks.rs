@@ -18,6 +18,9 @@ pub(crate) async fn ask(parts: Arc<Parts>, asked: (MachineId, u64), question: Ar
         Err(Unanswered::TooOld) if parts.hub.is_online() => Some(LockAnswer::NotAdrift),
         _ => None,
     };
+    if let Some(answer) = &answer {
+        parts.colleagues.links.note_drift(asked.0, *answer != LockAnswer::NotAdrift);
+    }
     parts.local.with_drive(|drive, now| drive.handle_colleagues_answer(now, asked, answer));
 }
 

@@ -14,14 +14,15 @@ pub(crate) mod locks;
 mod protocol;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rushes_hub_api::colleagues::Colleagues as List;
 use rushes_wire::Identity;
 use tokio::sync::watch;
 
 pub(crate) use self::protocol::Door;
-use crate::Parts;
 use crate::journal::Journal;
+use crate::{Parts, Workstation};
 
 pub(crate) struct Colleagues {
     list: watch::Sender<Arc<List>>,
@@ -29,13 +30,23 @@ pub(crate) struct Colleagues {
     desks: desks::Desks,
     /// As the drive has it. `None` until the hub has first answered, or failed to.
     is_online: watch::Sender<Option<bool>>,
+    is_ready: AtomicBool,
+}
+
+impl Workstation {
+    /// Call it once the drive knows of the locks that programs have kept from the last process.
+    pub fn answer_colleagues(&self) {
+        self.0.colleagues.is_ready.store(true, Ordering::Release);
+    }
 }
 
 impl Colleagues {
     pub fn load(journal: &Journal, identity: Identity) -> anyhow::Result<Self> {
+        let list = list::load(journal)?;
         Ok(Self {
-            list: watch::Sender::new(list::load(journal)?.into()),
-            links: links::Links::new(identity),
+            links: links::Links::new(identity, list.desks.keys().copied().collect()),
+            list: watch::Sender::new(list.into()),
+            is_ready: AtomicBool::new(false),
             desks: desks::Desks::default(),
             is_online: watch::Sender::new(None),
         })
@@ -53,6 +64,8 @@ impl Colleagues {
 
 pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
     locks::tell_rights(parts, &parts.colleagues.list());
+    let to_ask = links::to_ask(parts);
+    parts.local.with_drive(|drive, _| drive.set_colleagues_in_reach(to_ask));
     door.open(parts);
     parts.spawn(list::follow(parts.clone()));
     parts.spawn(greeting::run(parts.clone()));

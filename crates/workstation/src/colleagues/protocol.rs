@@ -1,6 +1,7 @@
 //! What colleagues say to each other, and this desk's answers.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -40,9 +41,11 @@ pub(super) enum Response {
     Greeting(Issue),
     List(List),
     Lock(LockAnswer),
+    /// It does not know yet which locks its programs hold.
+    Starting,
 }
 
-/// The port is bound before the workstation is whole. Until then, callers wait here.
+/// The port is bound before the workstation is whole. Until then, readers wait here, and the others are told so.
 #[derive(Default)]
 pub(crate) struct Door(watch::Sender<Option<Weak<Parts>>>);
 
@@ -59,10 +62,14 @@ impl Door {
         });
         let opening = self.0.subscribe();
         server.serve::<ColleaguesProtocol, _>(move |caller, message, responder| {
-            let opened = opened(opening.clone());
+            let parts = opening.borrow().as_ref().and_then(Weak::upgrade);
             async move {
                 let (address, request) = message.head;
-                let response = opened.await.and_then(|it| answer(&it, caller.id, address, request));
+                let response =
+                    match parts.filter(|it| it.colleagues.is_ready.load(Ordering::Acquire)) {
+                        Some(parts) => answer(&parts, caller.id, address, request),
+                        None => Some(Response::Starting),
+                    };
                 responder.finish(response, Bytes::new(), Priority::Waiting);
             }
         })
@@ -87,6 +94,9 @@ fn answer(
     let list = parts.colleagues.list();
     list.desks.get(&caller).filter(|_| caller != parts.member.id)?;
     links::note_call(parts, caller, address);
+    if !matches!(&request, Request::Lock(question) if !question.is_from_offline()) {
+        parts.colleagues.links.note_drift(caller, true);
+    }
     match request {
         Request::Greeting(theirs) => {
             parts.local.with_drive(|drive, _| drive.handle_greeting(caller));

@@ -16,11 +16,14 @@ use std::time::Duration;
 
 use rushes_format::MachineId;
 use rushes_ledger::{Access, FileId, OpId, Place, Refusal, Spot, User};
+use rushes_programs::Shown;
 
 use self::attempts::{Attempts, Progress, Wanted};
 use crate::desks::OFFICE_NAME;
 use crate::state::queue::Turn;
-use crate::{Caller, Drive, Errno, LockAnswer, LockObjection, LockQuestion, Now, Stop, Task};
+use crate::{
+    Caller, Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, Stop, Task,
+};
 
 #[derive(Default)]
 pub(super) struct Office {
@@ -28,6 +31,8 @@ pub(super) struct Office {
     colleagues: BTreeMap<MachineId, (String, User)>,
     attempts: Attempts,
     drift: Drift,
+    /// Programs locked these exclusively under the last process, and the mount has yet to lock them again.
+    pub(super) inherited: BTreeSet<NodeId>,
     /// The operations before this were queued while the hub was thought to be there.
     lost_hub_at: Turn,
     /// A program that waits for a lock is refused again and again.
@@ -91,6 +96,17 @@ impl Drive {
         self.locks.office.attempts.handle_answer(now.steady, asked, answer);
     }
 
+    /// A program has kept an exclusive lock from the last process. Colleagues are refused it from now on,
+    /// until [`Self::lock_for`] or [`Self::unlock`] has settled whose it is.
+    pub fn inherit_lock(&mut self, node: NodeId) {
+        self.locks.office.inherited.insert(node);
+    }
+
+    fn exclusively_locked(&self) -> impl Iterator<Item = Shown> {
+        let nodes = self.locks.exclusive.keys().chain(&self.locks.office.inherited);
+        nodes.filter_map(|node| self.shown_as(*node)).filter(|it| !it.is_local)
+    }
+
     /// Its refusals do not count, until it or this desk is next back with the hub.
     pub fn ignore_colleague(&mut self, colleague: MachineId) {
         self.locks.office.attempts.ignore(colleague);
@@ -132,12 +148,11 @@ impl Drive {
 
     fn has_news_for_hub(&self, looks_behind_holds: bool) -> bool {
         let stuck = if looks_behind_holds { self.queue.behind_holds() } else { BTreeMap::new() };
-        let mut locked = self.locks.exclusive.keys().filter_map(|node| self.shown_as(*node));
         let changes = self.queue.index.under.all(&FileId::ROOT);
         changes.chain(self.queue.requests.iter().copied()).any(|turn| !stuck.contains_key(&turn))
             || !self.locks.owed.is_empty()
             // The hub refuses a lock for as long as a restarted colleague's lease takes to lapse.
-            || locked.any(|it| !it.is_local && !self.locks.is_exclusive(it.file))
+            || self.exclusively_locked().any(|it| !self.locks.is_exclusive(it.file))
             || self.drafts.all.values().filter(|it| !it.is_local).any(|it| {
                 it.mark.is_some() || (it.is_new() && self.settings.is_lock(&it.place.name))
             })
@@ -223,8 +238,7 @@ impl Drive {
             return Ok(());
         }
         let (project, file) = (self.contested_project(place.folder), lock.file);
-        let scopes = Vec::from_iter(file.into_iter().chain(self.lineage(place.folder)));
-        if self.is_viewer(project) || self.own_reservation_over(&scopes).is_some() {
+        if self.is_viewer(project) {
             return Ok(());
         }
         let mut attempts = std::mem::take(&mut self.locks.office.attempts);
@@ -235,7 +249,7 @@ impl Drive {
             Progress::Clear => Ok(()),
             Progress::Waiting(need, questions) => {
                 if !questions.is_empty() {
-                    let question = Arc::new(self.question_about(place, &lock));
+                    let question = Arc::new(self.question_about(now, place, &lock));
                     let ask = |asked| Task::AskColleague { asked, question: question.clone() };
                     self.tasks.extend(questions.into_iter().map(ask));
                 }
@@ -253,8 +267,16 @@ impl Drive {
         self.known_project(folder).unwrap_or(folder)
     }
 
-    fn question_about(&self, place: &Place, lock: &Wanted) -> LockQuestion {
+    fn has_reserved(&self, now: Now, place: &Place, file: Option<FileId>) -> bool {
+        let scopes = Vec::from_iter(file.into_iter().chain(self.lineage(place.folder)));
+        let own = self.own_reservation_over(&scopes);
+        own.is_some_and(|id| now.wall() < self.reservations.active[&id].until)
+    }
+
+    fn question_about(&self, now: Now, place: &Place, lock: &Wanted) -> LockQuestion {
         let Wanted { file, making, may_share, .. } = *lock;
+        let mut inherited = self.locks.office.inherited.iter().filter_map(|it| self.shown_as(*it));
+        let is_inherited = inherited.any(|it| Some(it.file) == file);
         let step = |folder| Some((folder, self.place_of(folder)?.key()));
         let guarded = self.guarded_by(place, file.is_some());
         LockQuestion {
@@ -264,7 +286,9 @@ impl Drive {
             broken: self.lock_file_deleted_at(&place.spot()),
             is_unconfirmed: making.is_some(),
             may_share,
-            has_unsent: self.unsent_among(&guarded).is_some(),
+            ignores_saves: is_inherited
+                || self.has_reserved(now, place, file)
+                || self.unsent_among(&guarded).is_some(),
             seen: (!self.online).then(|| self.seen_of(&guarded)),
         }
     }
@@ -291,6 +315,7 @@ impl Drive {
         let (desk, user) = known.map_or(("its desk", "a colleague"), |it| (&*it.0, &*it.1.name));
         let cause = match objection {
             LockObjection::Held => format!("{user} has this lock on {desk}"),
+            LockObjection::Reserved => format!("{user} has reserved this on {desk}"),
             LockObjection::Unsent(name) => {
                 let saved = self.path_to(&Place { folder: place.folder, name: name.clone() });
                 format!(

@@ -44,6 +44,9 @@ impl Volume {
         let file = self.locks.of_file(node);
         table.all().iter().for_each(|lock| file.table.lock().grant(*lock));
         self.locks.held.lock().insert(node, file.clone());
+        if table.all().iter().any(|it| it.exclusive) {
+            self.locked(|locked| locked.drive.inherit_lock(node));
+        }
         let volume = self.clone();
         tokio::spawn(async move {
             let asking = file.asking.lock().await;

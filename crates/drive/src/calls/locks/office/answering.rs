@@ -45,10 +45,14 @@ impl Drive {
             Some(file) => self.holds_file(file, &lock.spot).then_some(LockObjection::Held),
             None => self.objection_to_name(&lock.spot, question),
         };
-        let objection = objection.or_else(|| {
-            let guarded = self.guarded_by(&place, question.file.is_some());
-            self.guards_objection(&guarded, question.seen.as_ref()).filter(|_| !question.has_unsent)
-        });
+        // An online asker hears of it from the hub.
+        let is_reserved = question.seen.is_some() && self.has_reserved(now, &place, question.file);
+        let objection =
+            objection.or(is_reserved.then_some(LockObjection::Reserved)).or_else(|| {
+                let guarded = self.guarded_by(&place, question.file.is_some());
+                self.guards_objection(&guarded, question.seen.as_ref())
+                    .filter(|_| !question.ignores_saves)
+            });
         match objection {
             Some(objection) => LockAnswer::Refused(objection),
             None if self.locks.office.attempts.contest(now.steady, &lock, goes_first) => {
@@ -70,14 +74,13 @@ impl Drive {
 
     /// Or is asking the hub for it.
     fn holds_file(&self, file: FileId, spot: &Spot) -> bool {
-        let mut locked = self.locks.exclusive.keys().filter_map(|node| self.shown_as(*node));
         let leased = [Some(file), Some(spot.lock_id()), self.shown_at(spot).map(|it| it.file)];
         let mut leases = leased.iter().flatten().filter_map(|it| self.locks.files.get(it));
         let is_exclusive = |turn| {
             let action = &self.queue.ops[&turn].action;
             matches!(action, Action::Request(Change::Lock { mode: LockMode::Exclusive, .. }))
         };
-        locked.any(|it| !it.is_local && (it.file == file || it.place.spot() == *spot))
+        self.exclusively_locked().any(|it| it.file == file || it.place.spot() == *spot)
             || leases.any(|it| {
                 it.held == Some(LockMode::Exclusive)
                     || it.asking.and_then(|id| self.queue.turn_of(id)).is_some_and(is_exclusive)
