@@ -35,6 +35,8 @@ pub(crate) struct SeenOffline {
     pub index: u64,
     /// The committed files that the lock guards, each with its version's number.
     pub versions: Vec<(FileId, u64)>,
+    /// Those of them that have content, each with its name.
+    pub filled: Vec<(FileId, Name)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub enum LockObjection {
     Reserved,
     /// This guarded file has a save that the hub lacks.
     Unsent(Name),
+    /// This guarded file has been renamed, emptied or deleted, which the asker cannot know.
+    Removed(Name),
     /// This guarded file has a version that the asker lacks.
     Newer(Name),
 }

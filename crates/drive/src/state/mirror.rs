@@ -170,6 +170,10 @@ impl Mirror {
         self.entries.as_of(file) > Some(index)
     }
 
+    pub fn has_left_since(&self, folder: FileId, file: FileId, index: u64) -> bool {
+        self.absences.get(&Absence::FromFolder { folder, file }) > Some(&index)
+    }
+
     pub fn at(&self, spot: &Spot) -> Option<FileId> {
         self.entries.at(spot)
     }

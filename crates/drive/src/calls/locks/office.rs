@@ -323,6 +323,10 @@ impl Drive {
                      read it at /{OFFICE_NAME}/{desk}{saved}"
                 )
             }
+            LockObjection::Removed(name) => format!(
+                "{desk} knows that {name} has been renamed, emptied or deleted, which shows here \
+                 when the hub is back"
+            ),
             LockObjection::Newer(name) => {
                 format!(
                     "{desk} has a newer {name}, which this workstation gets when the hub is back"

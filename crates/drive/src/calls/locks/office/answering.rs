@@ -50,7 +50,7 @@ impl Drive {
         let objection =
             objection.or(is_reserved.then_some(LockObjection::Reserved)).or_else(|| {
                 let guarded = self.guarded_by(&place, question.file.is_some());
-                self.guards_objection(&guarded, question.seen.as_ref())
+                self.guards_objection(folder, &guarded, question.seen.as_ref())
                     .filter(|_| !question.ignores_saves)
             });
         match objection {
