@@ -108,7 +108,7 @@ impl Drive {
                 Action::MakeFolder { .. } => "mkdir",
                 Action::SetAttributes { .. } | Action::SetFolderAttributes(_) => "attributes",
                 Action::Move { .. } | Action::MoveFolder { .. } => "rename",
-                Action::Clear(_) | Action::DeleteFolder { .. } => "delete",
+                Action::Clear(_) | Action::DeleteFolder { .. } | Action::Abandon(_) => "delete",
                 Action::Succeed { .. } => "replace",
                 Action::Request(_) if op.drains.is_some() => "unlock",
                 Action::Request(_) => "request",

@@ -44,6 +44,8 @@ pub enum LockAnswer {
     /// The hub has all of this desk's locks and saves, so an online asker need not ask again.
     NotAdrift,
     Free,
+    /// The name is free, but the hub may have given it for these requests, which this desk has given up.
+    Abandoned(Vec<OpId>),
     /// This desk is asking too, and goes first.
     GiveWay,
     Refused(LockObjection),

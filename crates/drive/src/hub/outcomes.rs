@@ -49,6 +49,7 @@ impl Drive {
             sent.formerly = self.salvage.former_ids(self.machine);
             sent.replaces_nothing = self.salvage.at_empty_names.contains_key(&sent.operation.id);
             sent.may_be_duplicate = self.may_be_duplicate(sent);
+            sent.abandoned = self.abandoned_for(sent.operation.id);
         }
         batch
     }

@@ -158,6 +158,7 @@ pub fn requests() -> Vec<Request> {
         replaces_nothing: true,
         project: Some(FileId::ROOT),
         may_be_duplicate: true,
+        abandoned: vec![op(3)],
         carries_lock: false,
         locks_name: None,
         claims_name: None,

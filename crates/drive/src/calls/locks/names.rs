@@ -67,8 +67,6 @@ impl Drive {
     /// would merge with the next holder's, and delete that. So it gets another, at which its files reach the trash.
     pub(crate) fn free_lock_name(&mut self, folder: FileId, at: &Place) -> Option<Place> {
         let making = self.queue.making(folder).filter(|_| self.is_unreserved_lock(at))?;
-        // A colleague that lost to it may have left a folder at the hub, which only this deletion removes.
-        let making = Some(making).filter(|it| !self.is_from_before_cut(*it))?;
         let op = &self.queue.ops[&making];
         // While commits are stalled, the hub keeps the name for this workstation.
         let is_leased = self.queue.stand_ins.values().any(|it| it.spot() == at.spot());
@@ -100,13 +98,9 @@ impl Drive {
         if !self.is_unreserved_lock(&place) {
             return Ok(());
         }
-        self.await_name(now, &place, saved.version)?;
+        let making = self.await_name(now, &place, saved.version)?;
         let shown = self.shown_at(&place.spot());
-        if shown.is_some_and(|it| it.version() == Some(saved.version)) {
-            Ok(())
-        } else {
-            Err(exists())
-        }
+        if shown.is_some_and(|it| it.version() == Some(making)) { Ok(()) } else { Err(exists()) }
     }
 
     /// Call it just after a rename to that name. If that is a claim, follow it with

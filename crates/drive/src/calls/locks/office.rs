@@ -9,6 +9,7 @@ mod answering;
 mod attempts;
 mod flocked;
 mod guarded;
+mod unanswered;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,9 +22,7 @@ use rushes_programs::Shown;
 use self::attempts::{Attempts, Progress, Wanted};
 use crate::desks::OFFICE_NAME;
 use crate::state::queue::Turn;
-use crate::{
-    Caller, Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, Stop, Task,
-};
+use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, Stop, Task};
 
 #[derive(Default)]
 pub(super) struct Office {
@@ -93,6 +92,11 @@ impl Drive {
         asked: (MachineId, u64),
         answer: Option<LockAnswer>,
     ) {
+        if let Some(LockAnswer::Abandoned(makings)) = &answer
+            && let Some(spot) = self.locks.office.attempts.subject_of(asked)
+        {
+            self.note_abandoned(spot, makings);
+        }
         self.locks.office.attempts.handle_answer(now.steady, asked, answer);
     }
 
@@ -138,6 +142,7 @@ impl Drive {
         {
             self.locks.office.drift = Drift::Over;
             self.forget_flocked();
+            self.forget_abandoned();
         }
     }
 
@@ -189,44 +194,6 @@ impl Drive {
             return Err(Errno::Forbidden.because(Refusal::Forbidden.to_string()));
         }
         self.ask_office(now, place, Wanted { file: Some(file), ..Wanted::name(place) })
-    }
-
-    pub(super) fn is_from_before_cut(&self, turn: Turn) -> bool {
-        turn < self.locks.office.lost_hub_at
-    }
-
-    /// Offline, for the making of a lock's name. If the hub had been asked for it, a colleague may have
-    /// asked as well.
-    pub(super) fn confirm_with_office(
-        &mut self,
-        now: Now,
-        place: &Place,
-        making: Turn,
-    ) -> Result<(), Stop> {
-        let stands = self.queue.last_at(&place.spot()) == Some(making);
-        if !stands || !self.is_from_before_cut(making) {
-            return Ok(());
-        }
-        let making = self.queue.ops[&making].id;
-        let answer =
-            self.ask_office(now, place, Wanted { making: Some(making), ..Wanted::name(place) });
-        if let Err(Stop::Refused(_)) = answer {
-            self.give_name_up(now, place, making);
-        }
-        answer
-    }
-
-    /// The hub may have a new lock file already, or get it yet, so its deletion must follow it there.
-    fn give_name_up(&mut self, now: Now, place: &Place, making: OpId) {
-        let Some(turn) = self.queue.turn_of(making) else { return };
-        let op = &self.queue.ops[&turn];
-        let is_sent_file = !op.progress.never_sent && op.put().is_some_and(|it| it.from.is_none());
-        match self.shown_at(&place.spot()).filter(|_| is_sent_file) {
-            Some(shown) => self.observing(now.wall_ns, vec![place.clone()], |drive| {
-                drive.remove_file(now, &Caller::default(), &shown)
-            }),
-            None => self.take_making_back(now, turn),
-        }
     }
 
     fn is_viewer(&self, project: FileId) -> bool {

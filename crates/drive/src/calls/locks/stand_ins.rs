@@ -13,15 +13,20 @@ use crate::{Drive, Errno, Need, Now, Stop};
 
 impl Drive {
     /// Waits for the hub's word on the making of a lock's name. If that is still queued and may not
-    /// stand, it is taken back.
-    pub(crate) fn await_name(&mut self, now: Now, place: &Place, making: OpId) -> Result<(), Stop> {
+    /// stand, it is taken back. Returns the making to look for, which is another if it had to be made anew.
+    pub(crate) fn await_name(
+        &mut self,
+        now: Now,
+        place: &Place,
+        making: OpId,
+    ) -> Result<OpId, Stop> {
         let turn = self.queue.turn_of(making);
         if turn.is_some_and(|it| self.queue.ops[&it].is_local()) {
-            return Ok(());
+            return Ok(making);
         } else if self.awaits_decision(making) {
             return Err(Need::Decision(making).into());
         }
-        let Some(turn) = turn else { return Ok(()) };
+        let Some(turn) = turn else { return Ok(making) };
         if !self.online {
             return self.confirm_with_office(now, place, turn);
         }
@@ -34,7 +39,7 @@ impl Drive {
         if let Err(Stop::Refused(_)) = answer {
             self.take_making_back(now, turn);
         }
-        answer
+        answer.map(|()| making)
     }
 
     fn await_stand_in(&mut self, now: Now, at: &Place, turn: Turn) -> Result<(), Stop> {

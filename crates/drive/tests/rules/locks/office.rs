@@ -1,6 +1,8 @@
 //! Locks among desks that have lost the hub, and can reach each other.
 
+mod guarding;
 mod interleavings;
+mod unanswered;
 
 use std::time::Duration;
 

@@ -58,7 +58,10 @@ impl Drive {
             None if self.locks.office.attempts.contest(now.steady, &lock, goes_first) => {
                 LockAnswer::GiveWay
             }
-            None => LockAnswer::Free,
+            None => match self.abandoned_here(&lock.spot) {
+                makings if makings.is_empty() => LockAnswer::Free,
+                makings => LockAnswer::Abandoned(makings),
+            },
         }
     }
 

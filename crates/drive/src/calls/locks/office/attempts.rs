@@ -165,6 +165,12 @@ impl Attempts {
         }
     }
 
+    /// The name that a question is about, if its attempt still waits for the answer.
+    pub fn subject_of(&self, (colleague, number): (MachineId, u64)) -> Option<Spot> {
+        let is_its = |it: &&Attempt| matches!(&it.stage, Stage::Asking(asked) if asked.get(&colleague) == Some(&Some(number)));
+        self.all.values().find(is_its).map(|it| it.lock.spot.clone())
+    }
+
     /// `None` if the colleague is silent, which passes it over.
     pub fn handle_answer(
         &mut self,

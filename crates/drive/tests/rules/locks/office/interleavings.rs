@@ -1,16 +1,19 @@
 //! Three desks take turns to add one to a number, while messages overtake each other, the hub comes
 //! and goes for each, and desks restart. A lock never has two holders, and no turn is lost or conflicts.
+//! With a slow hub, batches and their answers also take time, or outlast a cut, and no lock may be left.
 //!
 //! `OFFICE_FIRST_SEED` and `OFFICE_SEEDS` choose other seeds, and more.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rushes_ledger::{Command, Outcome, Position, Reply, Submission};
 
 use super::*;
 
 const SEEDS: u64 = 150;
 const STEPS: usize = 600;
 const LOCK: &str = "p/bin.lck";
+const OWNER: &str = "p/bin.lck/owner";
 
 enum Message {
     Greeting,
@@ -18,6 +21,15 @@ enum Message {
     /// Its asker has restarted, and so will hear no answer.
     Orphaned(Question),
     Answer((MachineId, u64), Option<LockAnswer>),
+}
+
+/// On its way to the hub, or back.
+struct Batch {
+    desk: usize,
+    sent: Vec<Submission>,
+    answer: Option<(Position, Vec<Outcome>)>,
+    /// Its desk has lost the hub or restarted, and so will hear no answer.
+    is_orphaned: bool,
 }
 
 #[derive(Default)]
@@ -39,8 +51,19 @@ struct Run {
     is_online: [bool; 3],
     /// From, to, and what.
     messages: Vec<(usize, usize, Message)>,
+    /// Then each lock also names its holder.
+    is_hub_slow: bool,
+    batches: Vec<Batch>,
     edit_count: usize,
     story: Vec<String>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.story.join("\n"));
+        }
+    }
 }
 
 impl Run {
@@ -52,12 +75,20 @@ impl Run {
                 let any = self.rng.random_range(0..self.messages.len());
                 self.deliver(any);
             }
+            30..60 if !self.batches.is_empty() => {
+                let any = self.rng.random_range(0..self.batches.len());
+                self.carry_batch(any);
+            }
             30..84 => self.run_desk(desk),
             84..92 => self.office.hub.pass(Duration::from_millis(50)),
             92..98 => self.set_online(desk, !self.is_online[desk]),
             98 => self.restart(desk),
             _ => self.let_leases_lapse(),
         }
+        self.post_questions();
+    }
+
+    fn post_questions(&mut self) {
         for desk in 0..NAMES.len() {
             for question in self.office.take_questions(desk) {
                 self.messages.push((
@@ -68,7 +99,7 @@ impl Run {
             }
         }
         let holders = self.programs.iter().filter(|it| matches!(it, Program::Holding(..)));
-        assert!(holders.count() <= 1, "two holders: {}", self.story.join("; "));
+        assert!(holders.count() <= 1, "two holders");
     }
 
     fn tell(&mut self, desk: usize, what: impl std::fmt::Display) {
@@ -77,7 +108,59 @@ impl Run {
 
     fn run_desk(&mut self, desk: usize) {
         self.tell(desk, "runs");
-        self.office.desks[desk].run();
+        let station = &mut self.office.desks[desk];
+        if self.is_hub_slow {
+            station.divert_next_batch = true;
+            station.is_lagging = self.rng.random_ratio(1, 4);
+            station.stall_uploads_from = if self.rng.random() { 1 } else { u64::MAX };
+        }
+        station.run();
+        station.divert_next_batch = false;
+        let sent = std::mem::take(&mut station.diverted);
+        if !sent.is_empty() {
+            self.batches.push(Batch { desk, sent, answer: None, is_orphaned: false });
+        }
+    }
+
+    fn carry_batch(&mut self, which: usize) {
+        let mut batch = self.batches.swap_remove(which);
+        let (desk, hub) = (batch.desk, &self.office.hub);
+        if let Some((position, outcomes)) = batch.answer {
+            let ids = batch.sent.iter().map(|it| it.operation.id);
+            let station = &mut self.office.desks[desk];
+            station.drive.handle_outcomes(station.now(), position, ids.zip(outcomes));
+            return self.tell(desk, "hears the hub");
+        }
+        let command = Command::Submit { actor: id(desk).into(), submissions: batch.sent.clone() };
+        let Reply::Outcomes(outcomes) = hub.run(command) else { panic!("no outcomes") };
+        batch.answer = Some((hub.position(), outcomes.clone()));
+        for (sent, outcome) in batch.sent.iter().zip(outcomes) {
+            self.tell(desk, format!("is judged: {:?} {outcome:?}", sent.operation));
+        }
+        self.batches.extend((!batch.is_orphaned).then_some(batch));
+    }
+
+    fn orphan_batches(&mut self, desk: usize) {
+        let station = &mut self.office.desks[desk];
+        for batch in self.batches.iter_mut().filter(|it| it.desk == desk && !it.is_orphaned) {
+            station
+                .drive
+                .handle_unanswered(station.now(), batch.sent.iter().map(|it| it.operation.id));
+            batch.is_orphaned = true;
+        }
+        self.batches.retain(|it| !it.is_orphaned || it.answer.is_none());
+    }
+
+    fn deliver_all(&mut self) {
+        while !self.messages.is_empty() {
+            self.deliver(0);
+        }
+        while !self.batches.is_empty() {
+            self.carry_batch(0);
+        }
+        for station in &mut self.office.desks {
+            (station.is_lagging, station.stall_uploads_from) = (false, u64::MAX);
+        }
     }
 
     fn run_program(&mut self, desk: usize) {
@@ -127,10 +210,16 @@ impl Run {
                     made.unwrap_or_else(|| station.drive.make_folder(now, folder, &name, 0o755))?;
                 let answer = station.drive.confirm_name(now, &made);
                 folders[desk] = matches!(answer, Err(Stop::Need(_))).then_some(made);
-                answer
+                answer.inspect(|()| {
+                    if self.is_hub_slow {
+                        let owner = station.open_empty(&caller, OWNER).unwrap();
+                        station.put(&owner, NAMES[desk]);
+                        station.close(&caller, &owner);
+                    }
+                })
             })(),
             None => station.drive.create(now, &caller, folder, &name, 0o644).map(|made| {
-                station.put(&made, "");
+                station.put(&made, if self.is_hub_slow { NAMES[desk] } else { "" });
                 station.close(&caller, &made);
             }),
         };
@@ -152,7 +241,12 @@ impl Run {
                 station.drive.unlock(station.now(), opened.node);
                 station.close(caller, &opened);
             }
-            None if self.folders.is_some() => station.rmdir(LOCK).unwrap(),
+            None if self.folders.is_some() => {
+                if self.is_hub_slow {
+                    station.unlink_as(caller, OWNER).unwrap();
+                }
+                station.rmdir(LOCK).unwrap()
+            }
             None => station.unlink_as(caller, LOCK).unwrap(),
         }
     }
@@ -194,6 +288,7 @@ impl Run {
         if is_online {
             self.office.desks[desk].connect();
         } else {
+            self.orphan_batches(desk);
             self.office.desks[desk].disconnect();
             self.greet(desk);
         }
@@ -215,15 +310,14 @@ impl Run {
                 *message = Message::Orphaned(question.clone());
             }
         }
+        self.orphan_batches(desk);
         self.office.restart(desk);
         self.greet(desk);
     }
 
     /// A greeting takes far less time than that.
     fn let_leases_lapse(&mut self) {
-        while !self.messages.is_empty() {
-            self.deliver(0);
-        }
+        self.deliver_all();
         self.story.push("24 s pass".into());
         for _ in 0..8 {
             self.office.desks.iter_mut().for_each(Station::run);
@@ -231,7 +325,30 @@ impl Run {
         }
     }
 
+    /// A program that stopped waiting might leave its lock behind.
+    fn end_programs(&mut self) {
+        for _ in 0..STEPS {
+            for desk in 0..NAMES.len() {
+                if !matches!(self.programs[desk], Program::Idle) {
+                    self.run_program(desk);
+                    self.run_desk(desk);
+                }
+            }
+            self.post_questions();
+            self.deliver_all();
+            if self.programs.iter().all(|it| matches!(it, Program::Idle)) {
+                return;
+            }
+            self.office.desks.iter_mut().for_each(Station::run);
+            self.office.hub.pass(Duration::from_millis(50));
+        }
+        panic!("a program never stopped waiting");
+    }
+
     fn finish(mut self) -> usize {
+        if self.is_hub_slow {
+            self.end_programs();
+        }
         for desk in 0..NAMES.len() {
             if let Program::Holding(caller, opened) = std::mem::take(&mut self.programs[desk]) {
                 self.let_go(desk, &caller, opened);
@@ -241,15 +358,17 @@ impl Run {
             }
         }
         (0..2).for_each(|_| self.office.desks.iter_mut().for_each(Station::sync));
-        let (hub, story) = (&self.office.hub, self.story.join("; "));
+        let hub = &self.office.hub;
         let expected = Vec::from_iter((0..=self.edit_count).map(|it| it.to_string()));
-        assert_eq!(hub.history("p/bin.avb"), expected, "{story}");
-        assert_eq!(hub.conflicts(), [""; 0], "{story}");
+        assert_eq!(hub.history("p/bin.avb"), expected);
+        assert_eq!(hub.conflicts(), [""; 0]);
+        let is_left = hub.find(LOCK).is_some_and(|it| it.deleted.is_none());
+        assert!(!(self.is_hub_slow && is_left), "the lock is left");
         self.edit_count
     }
 }
 
-fn take_turns(uses_flock: bool, uses_folder: bool) {
+fn take_turns(uses_flock: bool, uses_folder: bool, is_hub_slow: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, seeds) = (number("OFFICE_FIRST_SEED", 0), number("OFFICE_SEEDS", SEEDS));
     let run = |seed| {
@@ -264,6 +383,8 @@ fn take_turns(uses_flock: bool, uses_folder: bool) {
             programs,
             is_online,
             messages,
+            is_hub_slow,
+            batches: Vec::new(),
             edit_count: 0,
             story,
         };
@@ -276,15 +397,25 @@ fn take_turns(uses_flock: bool, uses_folder: bool) {
 
 #[test]
 fn desks_take_turns_under_a_lock_file() {
-    take_turns(false, false);
+    take_turns(false, false, false);
 }
 
 #[test]
 fn desks_take_turns_under_flock() {
-    take_turns(true, false);
+    take_turns(true, false, false);
 }
 
 #[test]
 fn desks_take_turns_under_a_lock_folder() {
-    take_turns(false, true);
+    take_turns(false, true, false);
+}
+
+#[test]
+fn w117_no_lock_file_is_left_or_conflicts_when_the_hub_is_slow() {
+    take_turns(false, false, true);
+}
+
+#[test]
+fn w117_no_lock_folder_is_left_or_conflicts_when_the_hub_is_slow() {
+    take_turns(false, true, true);
 }
