@@ -23,6 +23,8 @@ impl Drive {
         let turn = self.queue.turn_of(making);
         if turn.is_some_and(|it| self.queue.ops[&it].is_local()) {
             return Ok(making);
+        } else if self.has_abandoned(place, making) {
+            return Err(exists());
         } else if self.awaits_decision(making) {
             return Err(Need::Decision(making).into());
         }

@@ -4,6 +4,7 @@ use rushes_format::MachineId;
 use rushes_ledger::{Change, FileId, LockMode, NameKey, Place, SaveKind, Spot};
 
 use super::attempts::Wanted;
+use super::unanswered::MAX_ABANDONED;
 use crate::state::queue::Action;
 use crate::{Drive, LockAnswer, LockObjection, LockQuestion, Now};
 
@@ -58,7 +59,7 @@ impl Drive {
             None if self.locks.office.attempts.contest(now.steady, &lock, goes_first) => {
                 LockAnswer::GiveWay
             }
-            None => match self.abandoned_here(&lock.spot) {
+            None => match Vec::from_iter(self.abandoned_here(&lock.spot).take(MAX_ABANDONED)) {
                 makings if makings.is_empty() => LockAnswer::Free,
                 makings => LockAnswer::Abandoned(makings),
             },

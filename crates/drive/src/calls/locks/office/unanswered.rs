@@ -12,7 +12,7 @@ use crate::state::queue::{Action, Put, Turn};
 use crate::{Drive, Now, Stop};
 
 /// For one name. Each is of a desk that asked for it in the seconds before it noticed a cut.
-const MAX_ABANDONED: usize = 64;
+pub(super) const MAX_ABANDONED: usize = 64;
 
 impl Drive {
     /// Offline, for the making of a lock's name. If the hub had been asked for it, a colleague may have
@@ -57,6 +57,11 @@ impl Drive {
         }
     }
 
+    /// A colleague's question can end it while its program is waiting, and the hub's news may then show it.
+    pub(in crate::calls::locks) fn has_abandoned(&self, place: &Place, making: OpId) -> bool {
+        self.abandoned_here(&place.spot()).any(|it| it == making)
+    }
+
     fn make_anew(&mut self, now: Now, place: &Place, turn: Turn) -> OpId {
         let old = &self.queue.ops[&turn];
         let (making, mut action, mut file) = (old.id, old.action.clone(), self.new_file_id());
@@ -71,13 +76,12 @@ impl Drive {
         id
     }
 
-    pub(super) fn abandoned_here(&self, spot: &Spot) -> Vec<OpId> {
+    pub(super) fn abandoned_here(&self, spot: &Spot) -> impl Iterator<Item = OpId> {
         let actions = self.queue.index.names.all(spot).map(|turn| &self.queue.ops[&turn].action);
-        let makings = actions.filter_map(|it| match it {
+        actions.filter_map(|it| match it {
             Action::Abandon(making) => Some(making.version),
             _ => None,
-        });
-        makings.take(MAX_ABANDONED).collect()
+        })
     }
 
     pub(super) fn note_abandoned(&mut self, spot: Spot, makings: &[OpId]) {

@@ -34,6 +34,13 @@ impl Turn {
         office.hub.run(Command::Submit { actor, submissions });
     }
 
+    /// One call, of the several that it may take.
+    fn step(&self, office: &mut Office) -> Result<(), Stop> {
+        let Some(made) = &self.folder else { return office.try_to_create(self.desk, &self.caller) };
+        let station = &mut office.desks[self.desk];
+        station.drive.confirm_name(station.now(), made)
+    }
+
     fn take(&self, office: &mut Office) -> Result<(), Errno> {
         let (Self { desk, caller, .. }, (above, name)) = (self, office.place(self.desk, LOCK));
         let opened = match &self.folder {
@@ -109,4 +116,21 @@ fn w117_a_request_that_was_given_up_does_not_pass_for_the_lock_once_the_hub_is_b
 
     bobs.take(&mut office).unwrap();
     assert_eq!(office.hub.find(LOCK).unwrap().deleted, None);
+}
+
+#[test]
+fn w117_a_request_that_gave_way_does_not_win_by_showing_in_the_hubs_news() {
+    for is_folder in [false, true] {
+        let mut office = Office::new();
+        let [anns, bobs] = [ANN, BOB].map(|desk| Turn::begin(&mut office, desk, is_folder));
+        bobs.arrive(&office);
+        office.desks.iter_mut().for_each(Station::disconnect);
+        assert!(bobs.step(&mut office).is_err());
+        anns.take(&mut office).unwrap();
+
+        office.desks[BOB].connect();
+        office.desks[BOB].divert_next_batch = true;
+        assert_eq!(office.desks[BOB].names("p"), ["bin.avb", "bin.lck"]);
+        assert_eq!(bobs.take(&mut office), Err(Errno::Exists));
+    }
 }
