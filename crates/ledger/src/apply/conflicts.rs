@@ -242,7 +242,11 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let folder = self.revive_quietly(op, &site);
         let mut stored = old.clone();
-        let item = self.item_like(op, VersionKind::Restored(version), &item);
+        let mut item = self.item_like(op, VersionKind::Restored(version), &item);
+        if is_folder && self.rules >= crate::Rules::Eighth {
+            // A project's setting is its admins' latest choice, whichever version comes back.
+            item.attributes.patch(&crate::Links::of(&old.entry.attributes).patch());
+        }
         self.add_version(&mut stored, item);
         self.settle(op, Some(&old), &mut stored, folder);
         self.count_once(op.id, id, version);

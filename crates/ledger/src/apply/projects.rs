@@ -29,6 +29,12 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(links) = change.links.filter(|it| *it != Links::of(&project.entry.attributes)) {
             let old = project.clone();
             project.entry.attributes.patch(&links.patch());
+            // A change of the folder's mode starts from this row.
+            let (id, number) = (project.entry.id, project.entry.version);
+            if let Some(mut item) = self.tables.version(id, number) {
+                item.attributes.patch(&links.patch());
+                self.tables.put_row(&keys::history(id, number), &item);
+            }
             self.store(Some(&old), &project);
             let detail = format!(": links {links:?}").to_lowercase();
             self.audit_file(&caller.author, "project", detail, Some(project.entry.id));

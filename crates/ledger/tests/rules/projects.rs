@@ -68,3 +68,24 @@ fn n9_no_change_of_attributes_sets_links() {
     let refusal = studio.refusal(C, Change::SetFolderAttributes { folder, patch });
     assert_eq!(refusal, Refusal::Forbidden);
 }
+
+#[test]
+fn w123_a_projects_settings_outlast_a_change_of_its_mode_and_the_trash() {
+    let mut studio = Studio::new();
+    set(&mut studio, HUB, Some(Case::Sensitive), None);
+    let folder = studio.project;
+    let settings = |studio: &Studio| {
+        let project = studio.file(folder).entry;
+        (project.id.case(), Links::of(&project.attributes))
+    };
+    for links in [Links::Copy, Links::Refuse] {
+        set(&mut studio, HUB, None, Some(links));
+        let patch = AttributePatch { mode: Some(0o775), ..Default::default() };
+        studio.commit(A, Change::SetFolderAttributes { folder, patch });
+        assert_eq!(settings(&studio), (Case::Sensitive, links));
+
+        studio.commit(HUB, Change::DeleteFolder { folder, since: OpId::NONE });
+        studio.commit(HUB, Change::Restore { file: folder, version: 1, base: None });
+        assert_eq!(settings(&studio), (Case::Sensitive, links));
+    }
+}
