@@ -15,3 +15,7 @@ file counts only if it has its name after the next sync, and any open conflict a
 
 **A time past 2262** is kept as the last that the drive has. The import blamed a colleague for that, and could never succeed. It now
 compares times as the drive keeps them: `truthful::importing::a_file_dated_past_*`.
+
+**A file that the importer had deleted.** Once imports [caught up](../catching-up.md), a second one left it deleted, named it and exited 0. Someone who deletes a file to import it afresh then has neither the file nor a failure.
+Bringing it back would undo a deliberate deletion, and failing at every run would leave a nightly import failing for good. So it stays deleted, and the first import that finds it so fails, and says how to have it back.
+A colleague's deletion, and any move, is work on the drive and fails nothing. Test: `import::t3_*`, which failed before.

@@ -129,6 +129,8 @@ pub struct Row {
     pub is_foreign: bool,
     /// Its deletion at the source has made a conflict, so people decide.
     pub is_contested: bool,
+    /// An import has failed over its deletion in the drive at this time, in milliseconds.
+    pub told_deletion: Option<i64>,
 }
 
 impl Row {
@@ -194,7 +196,8 @@ impl Memory {
     }
 
     pub fn settle(&mut self, path: &Path, brought: Brought) {
-        *self.edit(path) = Row { brought: Some(brought), ..Row::default() };
+        let row = self.edit(path);
+        *row = Row { brought: Some(brought), told_deletion: row.told_deletion, ..Row::default() };
     }
 
     pub fn forget(&mut self, path: &Path) -> Option<Row> {

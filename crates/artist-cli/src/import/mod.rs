@@ -17,7 +17,7 @@ mod sorting;
 mod summary;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
 use std::num::NonZero;
@@ -30,6 +30,7 @@ use indicatif::ProgressBar;
 use rushes_drive::Settings;
 use rushes_ledger::{Case, FileId};
 use rushes_terminal::inert;
+use rushes_workstation::control::reports::{Status, Trashed};
 use rushes_workstation::control::{Command, Holding, ID_XATTR, Progress};
 
 use crate::session::{self, Link, Session};
@@ -93,6 +94,8 @@ struct Importer {
     markers: Mutex<Vec<FileImport>>,
     /// In the drive already, and not remembered.
     adopted: Mutex<Vec<FileImport>>,
+    /// Unchanged at the source, and no longer in the drive.
+    gone: Mutex<Vec<PathBuf>>,
     summary: Mutex<Summary>,
 }
 
@@ -139,6 +142,7 @@ impl Import {
             unfinished: unfinished.into(),
             markers: Mutex::default(),
             adopted: Mutex::default(),
+            gone: Mutex::default(),
             summary: Mutex::default(),
         };
         let result = importer.run();
@@ -170,6 +174,7 @@ impl Importer {
         self.remember_folder("".as_ref(), &self.source.metadata()?)?;
         self.memory().save()?;
         self.wait_for_store()?;
+        self.report_own_deletions()?;
         self.report_conflicts()
     }
 
@@ -208,6 +213,30 @@ impl Importer {
             all.extend(self.session.call::<Vec<Option<Holding>>>(Command::Holdings(paths))?);
         }
         Ok(all)
+    }
+
+    /// Whoever deletes a file and imports again may mean to have it back, or to be rid of it. So it
+    /// stays deleted, and the first import to find that fails.
+    fn report_own_deletions(&self) -> Result<()> {
+        let gone = std::mem::take(&mut *self.gone.lock().expect("no worker panicked"));
+        if gone.is_empty() {
+            return Ok(());
+        }
+        let own = self.session.call::<Status>(Command::Status)?.workstation;
+        // The latest deletion at each path comes last.
+        let trash: Vec<Trashed> = self.session.call(Command::Trash)?;
+        let trash = BTreeMap::from_iter(trash.iter().map(|it| (&*it.path, it)));
+        for path in gone {
+            let deletion = trash.get(&*self.session.path.join(&path).to_string_lossy()).copied();
+            let deleted = deletion.filter(|it| it.workstation == own);
+            let Some(at) = deleted.map(|it| it.time.as_millisecond()) else { continue };
+            if self.memory().edit(&path).told_deletion.replace(at) != Some(at) {
+                let choice = "you have deleted it in the drive. To have it back, use `rushes \
+                              restore` or --overwrite. Otherwise the next import leaves it out";
+                self.or_problem::<()>(&self.source.join(path), Err(anyhow!(choice)));
+            }
+        }
+        self.memory().save()
     }
 
     /// A file that is there and has a conflict may yet be replaced by another side.

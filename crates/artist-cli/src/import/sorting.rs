@@ -190,6 +190,7 @@ impl Importer {
     fn note_gone(&self, source: &Path, level: &Level) {
         if !level.is_gone {
             self.tally(|summary| summary.gone_from_drive.push(source.to_string_lossy().into()));
+            self.gone.lock().expect("no worker panicked").push(self.inside(source).into());
         }
     }
 

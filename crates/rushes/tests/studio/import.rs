@@ -230,6 +230,27 @@ fn m1_each_sides_changes_are_kept_by_the_next_import() {
 }
 
 #[test]
+fn t3_what_the_importer_has_deleted_stays_so_and_fails_one_import() {
+    let (studio, a, b) =
+        imported("mkdir shot; for f in own others moved shot/a; do echo 1 > $f; done");
+    b.shell("rm p/others");
+    b.sync();
+    a.sync();
+    a.shell("cd p; rm -r own shot; mv moved kept");
+    let summary = catch_up(&studio, &a, &[]);
+    let mut failed =
+        Vec::from_iter(summary["problems"].as_array().unwrap().iter().map(|it| &it["path"]));
+    failed.sort_by_key(|it| it.as_str());
+    assert_eq!(json!(failed), json!(["own", "shot"].map(|it| studio.scratch().join(it))));
+
+    let summary = catch_up(&studio, &a, &[]);
+    assert_eq!(summary["problems"], json!([]));
+    assert_eq!(summary["gone_from_drive"].as_array().unwrap().len(), 4);
+    b.sync();
+    assert_eq!(names_in(b.path("p")), ["kept"]);
+}
+
+#[test]
 fn m1_what_both_sides_have_changed_is_one_conflict() {
     let (studio, a, b) =
         imported("for f in edited own timed deleted-there deleted-here same; do echo 1 > $f; done");
