@@ -13,3 +13,15 @@
 **Later.** A save by another writer of the same draft still made the gaps the version. It cannot leave them out, so it is now a conflict, which keeps that writer's work (`w87_nor_*`, which failed before).
 
 **Also.** The check of freed bytes at `close` took a timeout or a failing store for "nothing lost"; that `close` now fails. The release of holds forgot earlier runs after one failure, and could end a hold that began while it looked. These three have no test: one with a failing bucket passed without the fix, and was dropped.
+
+## It came back, in the lab
+
+**Showed.** A mapped edit of 300 MiB on a disk of 160 MiB was left unfinished in 3 of 3 runs. 990f25c7 saved it in 4 of 4.
+
+**Cause.** `f7098e81` gave `lab up --tmpfs` huge pages. Write-backs that have waited go in any order, and each MiB that lands in a hole then takes 2 MiB. The window had counted one.
+`strace` showed it: a spool of twelve such writes took 22 MiB. A disk under 1 GiB has small pages again.
+
+**Two wrong guesses.** Writes that cross no stride pass without asking, but making every write-back ask changed nothing. And a spool kept the 4 MiB that a stream had set aside when the next write left a gap.
+That was real, and took 990f25c7 down to 8 MiB free where the window leaves 12. It is now given back (`w87_a_write_that_leaves_a_gap_*`), which alone mended 0 of 4 runs.
+
+**Left.** The window counts a write by its length. On a disk that spends much more on a scattered write, as a tmpfs with huge pages does, such an edit can still be refused, and its author is told.

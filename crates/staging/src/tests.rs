@@ -613,6 +613,18 @@ fn an_append_is_answered_early_only_into_space_that_is_set_aside() {
 }
 
 #[test]
+fn w87_a_write_that_leaves_a_gap_gives_back_the_space_that_was_set_aside() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    for mebibyte in [0, 1, 10, 11, 20] {
+        draft.write(mebibyte * MIB, &vec![1; MIB as usize]).unwrap();
+    }
+    let spool = std::fs::metadata(folder.path().join("1-0.spool")).unwrap();
+    assert_eq!(spool.len(), 21 * MIB);
+    assert!(spool.blocks() * 512 < 7 * MIB, "{} blocks", spool.blocks());
+}
+
+#[test]
 fn a_start_gives_back_the_space_that_a_crashed_stream_had_set_aside() {
     let (folder, staging) = started();
     let draft = staging.draft(1, &Snapshot::default());

@@ -132,6 +132,10 @@ impl Draft {
     }
 
     pub(super) fn spool(&self, state: &mut State, offset: u64, data: &[u8]) -> io::Result<()> {
+        // Nothing counts space that is set aside, and a gap in it may never be filled.
+        if let Some(top) = state.top.as_mut().filter(|top| offset > top.spool.len()) {
+            top.give_back();
+        }
         let reserved = self.top_for(state, offset)?.write(offset, data)?;
         self.note_spooled(state, offset..offset + data.len() as u64, reserved)
     }
@@ -280,6 +284,13 @@ impl Top {
             false => self.reserved.clone(),
         })
     }
+
+    fn give_back(&mut self) {
+        if std::mem::take(&mut self.reserved).end > self.spool.len() {
+            // A failure loses only space.
+            let _ = self.file.set_len(self.spool.len());
+        }
+    }
 }
 
 impl State {
@@ -292,9 +303,8 @@ impl State {
 
     pub(super) fn leave_top(&mut self) {
         self.freeze();
-        if let Some(top) = self.top.take().filter(|top| top.reserved.end > top.spool.len()) {
-            // This gives back what was set aside, so a failure loses only space.
-            let _ = top.file.set_len(top.spool.len());
+        if let Some(mut top) = self.top.take() {
+            top.give_back();
         }
     }
 
