@@ -94,6 +94,22 @@ assert by_aio(fd, b'!', 0) == 1"
 }
 
 #[test]
+#[should_panic(expected = "it was appended")]
+fn known_bug_w86_so_it_is_by_aio_once_the_file_has_had_two_writers() {
+    let (_studio, a) = alone_with_file();
+    a.write("p/take", "head body");
+    a.shell(&format!(
+        "python3 - <<'END'
+{AIO}
+first, second = [os.open('p/take', os.O_WRONLY | os.O_APPEND) for _ in range(2)]
+by_aio(second, b'HEAD', 0x20)
+END"
+    ));
+    a.sync();
+    assert_ne!(a.text("p/take"), "head bodyHEAD", "it was appended");
+}
+
+#[test]
 fn limit_w89_a_synchronous_write_by_aio_shows_in_parts_as_on_a_local_disk() {
     let (studio, a) = append_asynchronously("os.O_DSYNC");
     let (whole, history) = (a.read("p/take"), a.history("p/take"));
