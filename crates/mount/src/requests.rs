@@ -556,6 +556,12 @@ impl Filesystem for Requests {
                     let synced = synced.inspect_err(|_| volume.note_moved_end(inode));
                     answer!(reply, synced, len => reply.written(len))
                 });
+            } else if sender.is_none() && written.is_ok() && volume.is_only_mapped_on_a_node(handle)
+            {
+                start(async move {
+                    volume.save_if_unmapped(handle).await;
+                    reply.written(len);
+                });
             } else if written.is_ok() && sqlite::wipes_journal_header(offset, data) {
                 start(async move {
                     let saved = volume.save_ended_transaction(handle).await;

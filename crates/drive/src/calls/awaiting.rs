@@ -23,7 +23,8 @@ impl Drive {
     /// Sends the last changes to the node and its name without delay, and returns them.
     ///
     /// Whatever may be only half of a save keeps its delay: a scratch file, a move to a backup's
-    /// name, the removal of a stream, and a `close` that may not have been its program's last.
+    /// name, the removal of a stream, and a `close` that may not have been its program's last. But
+    /// an ephemeral workstation may have no later chance to send a scratch file, or that `close`.
     pub fn send_at_once(&mut self, now: Now, node: NodeId) -> Vec<OpId> {
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Vec::new() };
         let place = &shown.place;
@@ -32,7 +33,8 @@ impl Drive {
         }
         for id in self.drafts.ids_of(node) {
             let draft = &self.drafts.all[&id];
-            let is_doubtful = draft.mark.as_ref().is_some_and(|it| it.is_doubtful)
+            let may_go_on = draft.mark.as_ref().is_some_and(|it| it.is_doubtful);
+            let is_doubtful = (may_go_on && !self.settings.is_ephemeral)
                 || self.drafts.doubted_until(draft).is_some();
             if !is_doubtful && !self.judge().awaits_child(draft) {
                 self.send_mark(now, id);

@@ -451,6 +451,38 @@ fn w4_w60_a_doubtful_close_is_told_of_if_it_can_no_longer_be_taken_back() {
     }
 }
 
+#[test]
+fn w120_an_ephemeral_workstation_sends_a_close_that_it_cannot_judge() {
+    for is_ephemeral in [false, true] {
+        for is_jobs in [false, true] {
+            let (_hub, mut a, mut b) = pair_with_file();
+            a.settings.is_ephemeral = is_ephemeral;
+            a.restart();
+            let (shell, job) = (Caller { program: "bash".into(), ..process() }, process());
+            a.read(&shell, "p/f");
+            let opened = a.open_empty(&shell, "p/f").unwrap();
+            let flush = |by: &Caller, hold| Flush { hold, ..flush_by(by.process, false) };
+            let last = if is_jobs {
+                assert!(
+                    a.drive.flush(a.now(), opened.handle, flush(&shell, Hold::Doubtful)).is_none()
+                );
+                a.put(&opened, "all");
+                a.drive.wrote(a.now(), opened.handle, Some(job.process));
+                flush(&job, Hold::Nothing)
+            } else {
+                a.put(&opened, "all");
+                flush(&shell, Hold::Doubtful)
+            };
+            let ticket = a.drive.flush(a.now(), opened.handle, last);
+            a.snapshot(ticket);
+            a.drive.send_at_once(a.now(), opened.node);
+            a.run();
+            b.run();
+            assert_eq!(b.peek("p/f"), if is_ephemeral { "all" } else { "v1" }, "{is_jobs}");
+        }
+    }
+}
+
 /// A replacement is closed, and the mount crashes before it knows whether that was its end.
 #[test]
 fn w4_w60_a_close_that_a_crash_leaves_in_doubt_is_a_conflict_and_not_the_version() {

@@ -90,6 +90,7 @@ impl Volume {
         }
         if let (false, Body::Draft(draft)) = (is_call, &reader.body) {
             let _no_writes = draft.filling.write().await;
+            self.record_change(draft);
             draft.stale_pages.lock().note_fill(offset..end);
         }
         let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
@@ -199,7 +200,7 @@ impl Volume {
         handle: FileHandle,
         size: u64,
     ) -> Result<()> {
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle)?;
         let writer = handle.writer()?;
         let by = writer.process_of(sender.thread);
         match size {
@@ -283,7 +284,7 @@ impl Volume {
         len: u64,
         mode: FallocateFlags,
     ) -> Result<()> {
-        let open = self.handle(handle)?;
+        let open = self.handle_to_change(handle)?;
         let writer = open.writer()?;
         let end = offset.checked_add(len).ok_or(Errno::EFBIG)?;
         if mode
@@ -343,7 +344,21 @@ impl Volume {
         to: (FileHandle, u64),
         len: u64,
     ) -> Result<u64> {
-        let (source, target) = (self.handle_to_read(sender, from.0).await?, self.handle(to.0)?);
+        // Its holds may end long before the program closes the copy.
+        let is_ephemeral = self.workstation.with_drive(|drive, _| drive.settings().is_ephemeral);
+        self.refer(sender, from, to, len, !is_ephemeral).await
+    }
+
+    pub(super) async fn refer(
+        &self,
+        sender: Sender,
+        from: (FileHandle, u64),
+        to: (FileHandle, u64),
+        len: u64,
+        is_allowed: bool,
+    ) -> Result<u64> {
+        let source = self.handle_to_read(sender, from.0).await?;
+        let target = self.handle_to_change(to.0)?;
         let writer = target.writer()?;
         let excerpt = source.reader.body.excerpt(from.1, len);
         let left = match &excerpt {
@@ -364,7 +379,7 @@ impl Volume {
         };
         // Even the blocks at a colleague's desk may never be committed, or have expired. Nor is it
         // known where an earlier process found a file.
-        let may_refer = !source.node.is_in_office() && !self.is_inherited(from.0);
+        let may_refer = is_allowed && !source.node.is_in_office() && !self.is_inherited(from.0);
         let Some((excerpt, offset)) = excerpt.filter(|_| may_refer) else {
             return Err(decline());
         };

@@ -1,6 +1,6 @@
 //! Recording open files, and carrying on with those that an earlier process recorded.
 //!
-//! A handle that read a version goes on reading it. Any other is *lost*: it can still hold and take locks,
+//! A handle that read a version, or is [`unchanged`](super::unchanged), goes on reading it. Any other is *lost*: it can still hold and take locks,
 //! as `flock 9` with `9>>lock` must, and everything else gives EIO.
 
 use std::collections::{HashMap, HashSet};
@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Stat, Watch};
-use rushes_ledger::Name;
+use rushes_format::FileRef;
+use rushes_ledger::{Name, OpId};
 use rushes_programs::spot_of;
 use rushes_staging::Snapshot;
 
@@ -60,9 +61,22 @@ impl Volume {
             Body::Draft(draft) => (None, draft.bytes.len()),
             _ => return None,
         };
+        let Shows::Version(id) = self.inodes.lock().get(handle.inode).ok()?.shows else {
+            return None;
+        };
+        self.describe_version(handle, by, id, stored, size)
+    }
+
+    pub(super) fn describe_version(
+        &self,
+        handle: &Handle,
+        by: &Caller,
+        id: OpId,
+        stored: Option<FileRef>,
+        size: u64,
+    ) -> Option<OpenVersion> {
         let mut inodes = self.inodes.lock();
         let inode = inodes.get(handle.inode).ok()?;
-        let Shows::Version(id) = inode.shows else { return None };
         // Samba's readers may have another version than their inode, so it tells nothing of their bytes.
         (stored.is_some() || !handle.is_sambas).then(|| OpenVersion {
             id,
@@ -191,7 +205,8 @@ impl Volume {
     /// Some of its reads may have gone unreported, so it counts as having read all, and proves nothing.
     /// Where reads could move a base, only those from now on count.
     fn resume_reading(self: &Arc<Self>, number: FileHandle, version: &OpenVersion) {
-        let Ok(handle) = self.handle(number) else { return };
+        let handle = self.handle(number).ok().filter(|it| it.writer.is_none());
+        let Some(handle) = handle else { return };
         let (by, found) = (&version.by, Readable::Version(handle.node, version.id));
         match self.judge(|judge, now| judge.open_to_read(now, by, found)) {
             Some((Watch::Exact, reading)) => {

@@ -8,6 +8,7 @@ use rushes_drive::{Caller, Content, NodeId};
 use rushes_ledger::{AttributePatch, Attributes, Links};
 
 use super::{KernelName, Locked, Volume};
+use crate::body::unreadable;
 use crate::failure::{Failure, Result};
 use crate::inodes::Shows;
 use crate::process::Sender;
@@ -88,7 +89,10 @@ impl Volume {
         let xattrs = xattrs.into_iter().map(|(name, value)| (name, Some(value))).collect();
         let patch = AttributePatch { modified_ns: Some(modified_ns), xattrs, ..Default::default() };
         let filling = async {
-            self.copy_range(sender, (from, 0), (to, 0), len).await?;
+            self.refer(sender, (from, 0), (to, 0), len, true).await?;
+            // The save would do that, but could not take the name back if it failed.
+            let draft = self.handle(to)?.writer()?.draft.id;
+            self.workstation.make_whole(draft).await.map_err(unreadable)?;
             self.patch(number, &patch, None, |_| Ok(())).await
         };
         let filled = filling.await;

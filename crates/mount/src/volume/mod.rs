@@ -35,6 +35,8 @@ mod space;
 mod streams;
 mod taking_turns;
 mod twins;
+mod unchanged;
+mod unmapping;
 mod viewers;
 mod waiting;
 mod writing;
@@ -168,6 +170,8 @@ struct Writer {
     handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.
     mapper: Mutex<Option<(Flush, String)>>,
+    /// See [`unmapping`].
+    written_back: Notify,
     /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.
     access: i32,
     is_synchronous: bool,

@@ -273,6 +273,7 @@ impl Volume {
         if writer.draft.bytes.is_empty() {
             self.note_rewritten(handle.node);
         }
+        self.record_unchanged(&handle, writer, caller);
         Ok(self.writer_flags(number, caller))
     }
 
@@ -428,6 +429,7 @@ impl Writer {
             answer_to_close: Default::default(),
             handles: Arc::new(1.into()),
             mapper: Default::default(),
+            written_back: Default::default(),
             access: flags & libc::O_ACCMODE,
             is_synchronous: flags & libc::O_DSYNC != 0,
             must_empty: false.into(),

@@ -30,7 +30,7 @@ impl Volume {
         offset: Option<u64>,
         len: u64,
     ) -> Result<Ready> {
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle)?;
         let writer @ Writer { draft, .. } = handle.writer()?;
         let room = self.workstation.room_for(&draft.bytes, len);
         let Some(sender) = sender else {

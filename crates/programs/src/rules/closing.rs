@@ -32,11 +32,15 @@ impl Judge {
     /// `None` if nothing comes of it.
     pub fn note_close(&mut self, now: Now, by: HandleId, flush: Flush) -> Option<Close> {
         let is_shell = self.settings().is_shell(&self.drafts().handles.get(&by)?.opener.program);
+        let is_ephemeral = self.settings().is_ephemeral;
         let handle = self.drafts_mut().handles.get_mut(&by)?;
         let (id, mut cut_short_by) = (handle.draft, None);
         let is_opener = flush.process == handle.opener.process;
-        // An opener that is no shell, and has closed its own copy, has handed the file over.
-        let is_heir = handle.is_closed && !is_shell && handle.may_have_changes_of(flush.process);
+        // An opener that is no shell, and has closed its own copy, has handed the file over. A shell's
+        // is saved at the release, unless the disk may be gone by then.
+        let is_heir = handle.is_closed
+            && (!is_shell || is_ephemeral)
+            && handle.may_have_changes_of(flush.process);
         let is_alive = flush.ending == Ending::None;
         match flush.hold {
             _ if !is_alive => {

@@ -43,6 +43,36 @@ fn all_that_a_node_has_closed_outlives_its_disk() {
 }
 
 #[test]
+fn w120_so_does_what_it_has_stored_through_a_mapping_after_the_close() {
+    let (studio, desk, node) = desk_and_node();
+    share(&desk, &node, ["p/cache"]);
+    // A program of its own, as a child that this process was starting would share the mapping.
+    let store = "import ctypes, os
+libc, file = ctypes.CDLL(None), os.open('p/cache', os.O_RDWR)
+libc.mmap.restype = ctypes.c_void_p
+os.read(file, 2), os.ftruncate(file, 3 << 20)
+mapped = libc.mmap(None, ctypes.c_size_t(3 << 20), 3, 1, file, ctypes.c_long(0))
+os.close(file)
+ctypes.memset(mapped, 7, 3 << 20)";
+    succeed(std::process::Command::new("python3").args(["-c", store]).current_dir(&node.mount));
+    studio.kill(&[&node.name]).unwrap();
+    desk.sync();
+    assert!(desk.read("p/cache") == vec![7; 3 << 20]);
+}
+
+#[test]
+fn w119_so_does_a_link_where_links_are_copies() {
+    let (studio, desk, node) = desk_and_node();
+    share(&desk, &node, ["p/plate"]);
+    studio.administer(&["admin", "project", "p", "--links", "copy"]).unwrap();
+    node.sync();
+    fs::hard_link(node.path("p/plate"), node.path("p/link")).unwrap();
+    studio.kill(&[&node.name]).unwrap();
+    desk.sync();
+    assert_eq!(desk.text("p/link"), "v1");
+}
+
+#[test]
 fn a_silent_node_expires_delivers_when_it_is_back_and_leaves_when_it_stops() {
     let (studio, desk, node) = desk_and_node();
     share(&desk, &node, ["p/log", "p/old"]);

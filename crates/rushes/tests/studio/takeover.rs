@@ -127,12 +127,35 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
     a.sync();
     assert_eq!(holder.read_at(reader, 0, 2).unwrap(), b"v1");
     holder.unlock(reader).unwrap();
+    assert_eq!(errno(holder.write(writer, "more")), libc::EIO);
     assert_eq!(errno(holder.close(writer)), libc::EIO);
     wait_until("the next has the lock", || next.try_lock(nexts).is_ok());
     assert!(!is_free(&b, "p/log"));
     drop(next);
     // Well within the lease, which would free them in any case.
     b.shell("flock -w 15 p/bin true; flock -w 15 p/log true");
+}
+
+#[test]
+fn a_handle_that_could_write_and_has_not_goes_on_reading() {
+    let (studio, a, b) = Studio::pair();
+    let names = ["p/read", "p/late", "p/written", "p/tried"];
+    share(&b, &a, names);
+    let mut program = studio.program();
+    let [read, late, written, tried] =
+        names.map(|it| program.open(a.path(it), libc::O_RDWR).unwrap());
+    program.write(written, "x").unwrap();
+    restart(&studio, &a);
+    program.write(late, "x").unwrap();
+    crash(&studio, &a);
+
+    assert_eq!(errno(program.write(tried, "x")), libc::EIO);
+    b.write("p/read", "v2");
+    sync(&b, &a);
+    restart(&studio, &a);
+    assert_eq!(program.read_at(read, 0, 2).unwrap(), b"v1");
+    program.close(read).unwrap();
+    assert_eq!([late, written, tried].map(|it| errno(program.close(it))), [libc::EIO; 3]);
 }
 
 #[test]
@@ -162,6 +185,22 @@ fn a_crash_fails_each_writer_and_its_half_replaces_nothing() {
     a.shell("cd p; cat comp; echo whole > next; mv next comp");
     sync(&a, &b);
     assert_eq!(b.text("p/comp"), "whole\n");
+}
+
+#[test]
+#[should_panic(expected = "it succeeded, and is not the version")]
+fn known_bug_w118_a_redirection_outlasts_a_crash_after_its_command_has_closed_it() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/out"]);
+    let mut shell = Command::new("bash");
+    shell.args(["-c", "{ /bin/echo new; echo >&2; read; } > p/out"]).current_dir(&a.mount);
+    let mut shell = shell.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(shell.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    crash(&studio, &a);
+    writeln!(shell.stdin.as_mut().unwrap()).unwrap();
+    let has_failed = !shell.wait().unwrap().success();
+    sync(&a, &b);
+    assert!(has_failed || b.text("p/out") == "new\n", "it succeeded, and is not the version");
 }
 
 #[test]

@@ -75,7 +75,6 @@ impl Workstation {
 
     /// Whether a draft may refer to the blocks of `excerpt`, which is part of `from`.
     pub async fn leave_to_refer(&self, excerpt: &Snapshot, from: NodeId) -> Result<()> {
-        ensure!(!self.0.is_ephemeral(), "this machine's holds may end before it has sent the copy");
         ensure!(self.may_build_on(excerpt).await, "it may have expired");
         let (parts, root) = (&self.0, excerpt.stored_files().into_iter().next().map(|it| it.root));
         let version = parts.local.peek(|drive| drive.version_shown_as(from));
