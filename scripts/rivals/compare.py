@@ -21,7 +21,8 @@ MIB = 1 << 20
 
 def measure(setup: Setup, readers: int, rivals: list[str]) -> Iterator[Run]:
     flags = [f"--readers={readers}", "--case=file", *setup.link_flags()]
-    flags += [f"--pictures={setup.pictures}"] if setup.pictures else setup.sequence_flags()
+    noise = [f"--size={setup.size_bytes}", f"--seed={setup.seed}"]
+    flags += [f"--pictures={setup.pictures}"] if setup.pictures else noise
     report = json.loads(run(setup.rushes, "lab", "bench", "crowd", "--json", *flags))
     floor_seconds: float = report["floor_seconds"]
 
