@@ -38,6 +38,13 @@ def slowest(lab: Lab, readers: list[Process]) -> float:
     return max(float(json.loads(lab.output(reader))["seconds"]) for reader in readers)
 
 
+def check_copies(lab: Lab) -> None:
+    now = time.time()
+    slowest(
+        lab, [lab.spawn(reader, *read_command(lab, reader.disk, now)) for reader in lab.readers]
+    )
+
+
 def rclone_mount(lab: Lab) -> float:
     """A mount on every machine, each with a full cache, over one MinIO."""
     user, password = "rivals", secrets.token_hex()
@@ -71,7 +78,10 @@ def rclone_mount(lab: Lab) -> float:
 
 
 def cache_box(lab: Lab) -> float:
-    """One Varnish in the office, caching in memory, on a port like any other. Plain HTTP."""
+    """One Varnish in the office, caching in memory, on a port like any other.
+
+    Each reader downloads the file by plain HTTP, and it is checked once the clock has stopped.
+    """
     origin = f"{lab.origin.ip}:{PORT}"
     served, name, unzip = lab.footage, lab.setup.movie, ""
     if lab.setup.pictures:
@@ -88,15 +98,16 @@ def cache_box(lab: Lab) -> float:
     lab.wait_for_port(lab.origin, PORT)
     lab.output(lab.spawn(lab.box, program("varnishadm"), "-t", 60, "-n", lab.box.disk, "status"))
 
-    (lab.folder / lab.setup.movie).symlink_to("/dev/stdin")
     start = starting_time(lab) + 2
-    reads = []
+    fetches = []
     for reader in lab.readers:
-        fetch = f'sleep {start - time.time()}; curl -fsS http://{box}/{name} {unzip} | "$@"'
-        reads.append(
-            lab.spawn(reader, "sh", "-c", fetch, "sh", *read_command(lab, lab.folder, start))
-        )
-    return slowest(lab, reads)
+        fetch = f'sleep {start - time.time()}; curl -fsS http://{box}/{name} {unzip} > "$1"'
+        fetches.append(lab.spawn(reader, "sh", "-c", fetch, "sh", reader.disk / lab.setup.movie))
+    for process in fetches:
+        lab.output(process)
+    seconds = time.time() - start
+    check_copies(lab)
+    return seconds
 
 
 def torrent(lab: Lab) -> float:
@@ -121,10 +132,7 @@ def torrent(lab: Lab) -> float:
     for process in peers[1:]:
         print(start, file=process.stdin, flush=True)
     seconds = max(float(next_line(process)) for process in peers[1:])
-    now = time.time()
-    slowest(
-        lab, [lab.spawn(reader, *read_command(lab, reader.disk, now)) for reader in lab.readers]
-    )
+    check_copies(lab)
     return seconds
 
 
