@@ -1,8 +1,8 @@
 //! Frozen: what released editions of the rules did with a log entry.
 //!
 //! A replica that restarts applies again the entries that it had not flushed, and each must do
-//! exactly what it did on the replicas that had. So nothing here is ever mended, and nothing is
-//! borrowed from the live rules. These modules are [`Rules::Fourth`], and [`earlier`] has what the
+//! exactly what it did on the replicas that had. So nothing here is ever mended, and only types
+//! are shared with the live rules. These modules are [`Rules::Fourth`], and [`earlier`] has what the
 //! editions before it did otherwise. From [`Rules::Fifth`] on, they run on the live rules.
 //! The ledger's `tests/rules/released.rs` pins the results.
 

@@ -1,4 +1,4 @@
-//! Every guess about programs: what they have loaded, what their saves are based on, and when they
+//! Guesses about programs: what they have loaded, what their saves are based on, and when they
 //! have finished. A wrong one costs a notice or a conflict, as the hub is silent only on proof.
 //!
 //! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
