@@ -56,6 +56,8 @@ def listed(package: str, target: str, filterset: str) -> list[Test]:
 def cause_of(status: int, output: str) -> str:
     if found := re.search(r"panicked at (\S+):\d+:\n(.*)", output):
         return f"{found[1]}: {re.sub(r'[0-9]+', 'N', found[2])[:110]}"
+    if "running 0 tests" in output:
+        return "its binary has no such test"
     if "did not panic as expected" in output:
         return "a known bug did not show"
     return f"exit status {status}" + (", after passing" if "test result: ok" in output else "")
@@ -77,8 +79,9 @@ def run(test: Test, out: Path) -> Run:
             env=os.environ | {"TMPDIR": str(folder)},
         )
     done = Run(test.name, round(time.monotonic() - began, 2), load, None)
-    if status:
-        done.cause = cause_of(status, (folder / "output").read_text(errors="replace"))
+    output = (folder / "output").read_text(errors="replace")
+    if status or "running 1 test" not in output:
+        done.cause = cause_of(status, output)
         kept = folder.rename(out / folder.name)
         print(f"FAILED {test.name}: {done.cause}\n    {kept}/output")
     else:
