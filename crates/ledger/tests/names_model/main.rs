@@ -1,4 +1,4 @@
-//! A model of the rules in docs/saves.md, checked in every order of events within small bounds.
+//! A model of the rules in docs/semantics.md, checked in every order of events within small bounds.
 //!
 //! It shares no code with the product: it checks the design, and the simulator checks the code.
 //! The larger bounds take minutes and gigabytes:
