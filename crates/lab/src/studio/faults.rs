@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use super::state::Node;
-use super::{COMMAND_PATIENCE, EXIT_PATIENCE, Lab, mounts, process};
+use super::{COMMAND_PATIENCE, EXIT_PATIENCE, Lab, mounts, process, state};
 use crate::parallel::{self, retry};
 
 impl AsRef<str> for Node {
@@ -55,6 +55,8 @@ impl Lab {
         let nodes = self.nodes_named(names)?;
         let running: Vec<_> =
             nodes.iter().filter_map(|node| Some((node, node.process()?, node.worker()))).collect();
+        // Another thread may be the first to see them end, and must know by then who ended them.
+        let lock = state::Lock::take(&self.dir)?;
         for (_, process, worker) in &running {
             signals.iter().try_for_each(|&signal| process.signal(signal))?;
             // It hears of a stop from its launcher.
@@ -62,6 +64,12 @@ impl Lab {
                 worker.iter().try_for_each(|it| it.signal(signal))?;
             }
         }
+        let mut state = self.state()?;
+        for (node, ..) in &running {
+            state.node_mut(&node.name)?.ending_by.extend(signals.iter().map(|it| it.as_raw()));
+        }
+        state.save(&self.dir)?;
+        drop(lock);
         let ended = running.iter().try_for_each(|(node, process, worker)| {
             let worker = worker.iter().try_for_each(|it| it.wait(EXIT_PATIENCE).map(drop));
             let fatal = worker.and_then(|()| process.wait(EXIT_PATIENCE)).with_context(|| {

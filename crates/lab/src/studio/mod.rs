@@ -151,7 +151,8 @@ impl Lab {
         let mut state = self.state()?;
         ensure!(state.up, "the lab in {} is down: run `rushes lab up`", self.dir.display());
         for node in state.nodes.iter_mut().filter(|node| !node.is_running()) {
-            if let Some(signal) = node.launcher.and_then(Process::fatal_signal_of) {
+            let fatal = node.launcher.and_then(Process::fatal_signal_of);
+            if let Some(signal) = fatal.filter(|it| !node.ending_by.contains(it)) {
                 node.note_unsent_signal(signal)?;
             }
             node.note_ended();

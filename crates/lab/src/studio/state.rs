@@ -63,6 +63,9 @@ pub struct Node {
     pub log: PathBuf,
     /// Added to the node's command line at its next start.
     pub arguments: Vec<String>,
+    /// The signals that the lab has sent to end this run of it.
+    #[serde(default)]
+    pub(super) ending_by: Vec<i32>,
     pub paused: bool,
     pub cut: bool,
     /// Whether the hub knows this name, so that an empty disk must come as a replacement.
@@ -93,6 +96,7 @@ impl Node {
 
     pub(super) fn note_ended(&mut self) {
         (self.pid, self.launcher, self.paused) = (None, None, false);
+        self.ending_by.clear();
     }
 
     pub fn is_running(&self) -> bool {
@@ -249,6 +253,7 @@ impl State {
             metrics: self.spec.node_metrics.then_some(SocketAddrV4::new(ip, METRICS_PORT)),
             log: dir.join(LOGS).join(format!("{name}.log")),
             arguments,
+            ending_by: Vec::new(),
             paused: false,
             cut: false,
             enrolled: false,
