@@ -67,3 +67,10 @@ Only the first two points have tests, and the lost lock has none. Repeating the 
 ## Not built
 
 `rushes admin upgrade`, which checks every machine first, switches the servers together, holds cold reads meanwhile, and goes back if the new hub does not start.
+
+## A restart that cannot start
+
+An independent test put a typo in `settings.toml` and ran `rushes restart`. The old process left, the new one failed three times, and every open file was lost.
+The old process now first runs its own command line again as a rehearsal, which reads the enrolment and the settings, makes the cache's folder and exits. If that fails, the restart is refused with its error.
+Parsing the settings in the old process would have been simpler, but would not notice a missing program, or a new release that refuses an old setting.
+A crash still needs sound settings, as any start does.

@@ -52,6 +52,11 @@ impl Command {
     pub fn is_launched(&self) -> bool {
         matches!(self, Self::Mount(mount) if mount.is_launched())
     }
+
+    /// Checks what a mount needs in order to start. Other commands need nothing.
+    pub fn rehearse(self) -> anyhow::Result<()> {
+        if let Self::Mount(mount) = self { mount.rehearse() } else { Ok(()) }
+    }
 }
 
 pub fn run(command: Command, launcher: Option<rushes_launcher::Link>) -> anyhow::Result<()> {

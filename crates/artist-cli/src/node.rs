@@ -59,6 +59,14 @@ impl MountCommand {
     pub fn run(self, launcher: Option<Link>) -> Result<()> {
         self.node.run(Some((&self.folder, self.allow_other, launcher)))
     }
+
+    /// Fails as a start would over its settings, without touching the drive or its queue.
+    pub fn rehearse(self) -> Result<()> {
+        let enrolment = self.node.data.load(Role::Workstation)?;
+        let settings = self.node.settings.or_file_in(&enrolment.folder)?;
+        let cache = config(enrolment, settings, std::path::absolute(self.folder)?)?.cache_folder;
+        std::fs::create_dir_all(&cache).with_context(|| format!("cannot make {}", cache.display()))
+    }
 }
 
 impl NodeFlags {

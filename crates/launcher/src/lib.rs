@@ -7,7 +7,9 @@ mod channel;
 mod letting_go;
 mod link;
 mod policy;
+mod rehearsal;
 mod running;
 
 pub use crate::link::{Kept, Link};
+pub use crate::rehearsal::is_rehearsal;
 pub use crate::running::{AFTER_RESTART, CRASHED, launch};

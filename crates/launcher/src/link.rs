@@ -2,12 +2,14 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::SigSet;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::channel::{self, KEEP, LEAVING, MARK, SERVING};
+use crate::rehearsal::rehearse;
 
 /// The device is never kept without the record: the kernel's numbers would then mean other files.
 #[derive(Debug)]
@@ -19,6 +21,8 @@ pub struct Kept {
 #[derive(Debug)]
 pub struct Link {
     socket: OwnedFd,
+    /// As it was at the start. Linux marks the name of a program that has been replaced.
+    program: PathBuf,
     /// What the last worker left.
     pub inherited: Option<Kept>,
 }
@@ -36,7 +40,7 @@ impl Link {
         SigSet::empty().thread_set_mask()?;
         set_parent_process_death_signal(Some(Signal::KILL))?;
         let (_, inherited) = channel::receive(&socket)?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let link = Self { socket, inherited };
+        let link = Self { socket, program: std::env::current_exe()?, inherited };
         // This fails if the launcher died too early for that signal.
         match &link.inherited {
             Some(kept) => link.keep(kept.device.as_fd(), kept.record.as_fd())?,
@@ -57,6 +61,11 @@ impl Link {
 
     pub fn note_serving(&self) -> io::Result<()> {
         channel::send(&self.socket, SERVING, &[])
+    }
+
+    /// Says why a successor could not start, such as a mistake in its settings. It blocks.
+    pub fn rehearse_successor(&self) -> Result<()> {
+        rehearse(&self.program)
     }
 
     /// The exit that follows is no crash.

@@ -59,6 +59,11 @@ fn launch_or_run() -> anyhow::Result<ExitCode> {
         return Err(rushes_release::exec(&program).into());
     }
     let arguments = Arguments::parse();
+    if rushes_launcher::is_rehearsal()
+        && let Command::Artist(command) = arguments.command
+    {
+        return command.rehearse().map(|()| ExitCode::SUCCESS);
+    }
     let is_launched = matches!(&arguments.command, Command::Artist(it) if it.is_launched());
     let launcher = if is_launched { Link::take()? } else { None };
     if is_launched && launcher.is_none() {

@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use fuser::FileHandle;
+use rushes_launcher::Link;
 use rushes_workstation::PackedBytes;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -22,6 +24,7 @@ use crate::takeover::Entry;
 const MAX_WAIT_FOR_CHANGES: Duration = Duration::from_millis(400);
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
+const MAX_REHEARSAL: Duration = Duration::from_secs(30);
 
 /// The processes whose files could not be handed over.
 type Busy = BTreeSet<u32>;
@@ -40,6 +43,9 @@ impl Volume {
             return "it cannot be handed over: that needs Linux 6.9, and is not done on a gateway. \
                     Stop it and start it again"
                 .into();
+        }
+        if let Err(error) = self.rehearse_successor().await {
+            return format!("the old process stays, since a new one would not start: {error:#}");
         }
         // So that writers wait only for the sync of what they write from now on.
         let volume = self.clone();
@@ -62,6 +68,16 @@ impl Volume {
                  write or shared over SMB: {names}"
             ),
         }
+    }
+
+    async fn rehearse_successor(self: &Arc<Self>) -> anyhow::Result<()> {
+        let volume = self.clone();
+        let rehearsal = spawn_blocking(move || {
+            volume.record.launcher().map_or(Ok(()), Link::rehearse_successor)
+        });
+        timeout(MAX_REHEARSAL, rehearsal)
+            .await
+            .context("its program or its disk does not answer")??
     }
 
     /// Whether a request through this handle must be held back for a restart.

@@ -298,6 +298,26 @@ fn a_file_that_is_mapped_to_write_keeps_its_mount_from_restarting() {
 }
 
 #[test]
+fn a_restart_is_refused_if_the_new_process_could_not_start() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    let (mut file, settings) = (File::create(a.path("f")).unwrap(), a.data.join("settings.toml"));
+    file.write_all(b"one ").unwrap();
+    for (text, blamed) in
+        [("cahce = '1GiB'", "cahce"), ("cache-folder = 'settings.toml/in'", "settings.toml/in")]
+    {
+        fs::write(&settings, text).unwrap();
+        let complaint = a.rushes_fails(&["restart"]);
+        assert!(complaint.contains("stays") && complaint.contains(blamed), "{complaint}");
+    }
+    fs::remove_file(&settings).unwrap();
+    restart(&studio, &a);
+    file.write_all(b"two").unwrap();
+    file.sync_all().unwrap();
+    assert_eq!(a.text("f"), "one two");
+}
+
+#[test]
 fn restarts_under_load_fail_no_call() {
     let (studio, a, b) = Studio::pair();
     let reel = random_bytes(1, 4 * MIB);
@@ -351,4 +371,22 @@ fn an_older_kernel_gets_a_fresh_mount_and_nothing_hangs() {
     crash(&studio, &a);
     assert_eq!(errno(file.sync_all()), libc::ENOTCONN);
     assert_eq!(a.text("p/f"), "kept");
+}
+
+#[test]
+fn the_lab_knows_its_own_signal_whichever_thread_sees_a_launcher_end() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let (desks, is_done) = (["soho-1", "soho-2", "soho-3"], AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                studio.notice_deaths().unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+        });
+        let killed = studio.kill(&desks);
+        is_done.store(true, Ordering::Relaxed);
+        killed.unwrap();
+    });
+    assert_eq!(desks.map(|it| studio.node(it).unwrap().unsent_signals().len()), [0; 3]);
 }
