@@ -19,7 +19,7 @@
 **Showed.** A mapped edit of 300 MiB on a disk of 160 MiB was left unfinished in 3 of 3 runs. 990f25c7 saved it in 4 of 4.
 
 **Cause.** `f7098e81` gave `lab up --tmpfs` huge pages. Write-backs that have waited go in any order, and each MiB that lands in a hole then takes 2 MiB. The window had counted one.
-`strace` showed it: a spool of twelve such writes took 22 MiB. A disk under 1 GiB has small pages again.
+`strace` showed it: a spool of twelve such writes took 22 MiB. That option is for disks that are meant to fill, so it has small pages again. The crowd benchmark keeps huge ones.
 
 **Two wrong guesses.** Writes that cross no stride pass without asking, but making every write-back ask changed nothing. And a spool kept the 4 MiB that a stream had set aside when the next write left a gap.
 That was real, and took 990f25c7 down to 8 MiB free where the window leaves 12. It is now given back (`w87_a_write_that_leaves_a_gap_*`), which alone mended 0 of 4 runs.

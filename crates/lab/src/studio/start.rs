@@ -70,11 +70,7 @@ impl Lab {
             fs::create_dir_all(node.disk())?;
             node.mount.iter().try_for_each(fs::create_dir_all)?;
             if let Some(size_bytes) = state.spec.tmpfs_bytes.filter(|_| node.office.is_some()) {
-                // A small disk is there to be filled, and a write in a hole takes a whole huge page.
-                match size_bytes < 1 << 30 {
-                    true => mounts::set_tmpfs(node.disk(), size_bytes)?,
-                    false => mounts::set_fast_tmpfs(node.disk(), size_bytes)?,
-                }
+                mounts::set_tmpfs(node.disk(), size_bytes)?;
             }
         }
         self.plug_in(state, nodes)?;
