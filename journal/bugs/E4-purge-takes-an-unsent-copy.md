@@ -50,6 +50,7 @@ The collector now asks what is unheld before it counts, and forgets only that. I
 A workstation with over 4,096 unsent contents cannot renew, so on a full bucket it must be stopped and let go of for the purge. Loans went up to 32,768.
 
 **Left.** What an earlier release purged has no rows. A laptop that was away through that purge and the upgrade can copy from it by reference, and that copy never commits.
+A restored hub also has no row for a workstation that joined after its backup, so its purge cannot wait for that one. Only holding every purge back after a restore would cover it, with no event to end the wait. That was not tried.
 
 ## A save over a file that was moved out
 

@@ -19,6 +19,8 @@ None was built. Test: `takeover::known_bug_w118_*`.
 **Fix.** While its draft equals a version, such a handle is recorded as a reader of that. The entry is withdrawn before the draft's first change, and before Linux is given a page that a mapping could store to.
 After a crash its first change gives EIO, and so does everything after that, `close` too (`mount/src/volume/unchanged.rs`).
 
+**A fault of the fix.** A mapping that had touched no page before the crash could then load one, and its stores were dropped with no error. A request for a page now loses the handle too, so that program gets SIGBUS as before.
+
 **Test.** `takeover::a_handle_that_could_write_*`.
 
 **Left.** A handle that is write-only, is SQLite's, has made its file or has been mapped still gives EIO.

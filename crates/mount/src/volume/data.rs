@@ -39,6 +39,9 @@ impl Volume {
         len: u32,
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
+        if !is_call {
+            self.handle_to_change(handle).ok();
+        }
         let handle = self.handle_to_read(sender, handle).await?;
         let opener = handle.opener;
         let read = self.read_handle(sender.thread, handle, offset, len, is_call).await;

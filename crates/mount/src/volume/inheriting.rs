@@ -84,6 +84,7 @@ impl Volume {
             stored,
             growing: handle.growing.get().map(|it| (it.file, it.run)),
             is_direct: handle.direct_reads.get().is_some(),
+            could_write: handle.writer.is_some(),
             size,
             st_ino: inode.attributes.ino.0,
             mode: inode.attributes.perm,
@@ -188,7 +189,8 @@ impl Volume {
         if version.is_direct {
             handle.direct_reads.get_or_init(|| DirectReads::by(&version.by.program));
         }
-        Handle { is_sambas: version.by.process.is_client(), ..handle }
+        let could_write = version.could_write;
+        Handle { is_sambas: version.by.process.is_client(), could_write, ..handle }
     }
 
     fn bytes_of_inherited(&self, version: &OpenVersion, stat: Option<&Stat>) -> Option<Snapshot> {

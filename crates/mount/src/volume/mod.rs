@@ -150,6 +150,8 @@ struct Handle {
     drafts_reader: OnceLock<Caller>,
     /// See [`inheriting`].
     is_lost: AtomicBool,
+    /// It had a writer in an earlier process: see [`unchanged`].
+    could_write: bool,
 }
 
 struct Writer {
@@ -368,6 +370,7 @@ impl Handle {
             has_been_closed: false.into(),
             drafts_reader: OnceLock::new(),
             is_lost: false.into(),
+            could_write: false,
         }
     }
 

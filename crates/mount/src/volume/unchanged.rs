@@ -1,7 +1,8 @@
 //! A handle that is open to read and write, while its draft is still the version that it opened.
 //!
 //! A crash takes nothing from it, so it is recorded as a reader of that version. The next process has
-//! no draft for it, so it is lost at its first change.
+//! no draft for it, so it is lost at its first change, or when Linux asks it for a page: a mapping
+//! could store to that, and no program would hear that its stores were refused.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -42,7 +43,7 @@ impl Volume {
     /// Its `close` must fail too, as its program may ignore this error.
     pub(super) fn handle_to_change(&self, number: FileHandle) -> Result<Arc<Handle>> {
         let handle = self.handle(number)?;
-        if handle.writer.is_some() || !self.is_inherited(number) {
+        if !handle.could_write {
             return Ok(handle);
         }
         handle.is_lost.store(true, Ordering::Relaxed);

@@ -141,14 +141,21 @@ fn a_handle_that_could_write_and_has_not_goes_on_reading() {
     let (studio, a, b) = Studio::pair();
     let names = ["p/read", "p/late", "p/written", "p/tried"];
     share(&b, &a, names);
+    share(&b, &a, ["p/mapped"]);
     let mut program = studio.program();
     let [read, late, written, tried] =
         names.map(|it| program.open(a.path(it), libc::O_RDWR).unwrap());
     program.write(written, "x").unwrap();
     restart(&studio, &a);
     program.write(late, "x").unwrap();
+    let mapped = File::options().read(true).write(true).open(a.path("p/mapped")).unwrap();
+    let mapping = Mapping::writable(&mapped, 2);
+    drop(mapped);
     crash(&studio, &a);
 
+    // Its stores would be lost unheard. A call gets EFAULT where a program gets SIGBUS.
+    assert_eq!(errno(fs::write(studio.scratch().join("copy"), mapping.bytes())), libc::EFAULT);
+    drop(mapping);
     assert_eq!(errno(program.write(tried, "x")), libc::EIO);
     b.write("p/read", "v2");
     sync(&b, &a);
