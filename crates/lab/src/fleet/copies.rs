@@ -43,9 +43,9 @@ impl Copies {
         Copies { clock, state: Mutex::default() }
     }
 
-    pub fn watch(&self, desks: &[Desk], end: f32) {
+    pub fn watch(&self, desks: &[Desk], linger: f32) {
         self.clock.sleep_until(0.0);
-        while self.clock.now() < end {
+        while self.clock.now() < self.clock.end() + linger {
             let began = self.clock.now();
             for desk in desks {
                 let kept = copies_in(&desk.data().join("cache")).into_iter().filter(|copy| {

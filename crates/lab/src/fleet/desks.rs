@@ -68,6 +68,7 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<Machine> {
     let Arguments { folder, inviter, name, office, address, clock, .. } = arguments;
+    clock.end_on_signal()?;
     let desks = Vec::from_iter((0..arguments.count).map(|number| Desk {
         name: format!("{name}-{number}"),
         office,
@@ -85,14 +86,14 @@ pub fn run(arguments: &Arguments) -> Result<Machine> {
     })?;
     eprintln!("{} workstations are up, {:.0} s before the start", desks.len(), -clock.now());
 
-    let (copies, end) = (Copies::new(*clock), clock.end() + arguments.linger.as_secs_f32());
+    let (copies, linger) = (Copies::new(*clock), arguments.linger.as_secs_f32());
     let (gauges, days) = thread::scope(|scope| {
         if arguments.count_copies {
-            scope.spawn(|| copies.watch(&desks, end));
+            scope.spawn(|| copies.watch(&desks, linger));
         }
         let metrics = (desks.len() == 1).then(|| desks[0].metrics);
         let pids = || desks.iter().filter_map(Desk::pid).collect();
-        let gauges = scope.spawn(move || gauges::sample(name, *clock, end, pids, metrics));
+        let gauges = scope.spawn(move || gauges::sample(name, *clock, linger, pids, metrics));
         let days =
             parallel::at_once(&Vec::from_iter(desks.iter().zip(ready)), |&(desk, ready_at)| {
                 let mut day = Day { ready_at, name: desk.name.clone(), ..Day::default() };
@@ -100,7 +101,7 @@ pub fn run(arguments: &Arguments) -> Result<Machine> {
                     .extend((ready_at > 0.0).then(|| format!("it was {ready_at:.0} s late")));
                 let worked = work(arguments, desk, &copies, &mut day);
                 day.failures.extend(worked.err().map(|error| format!("{error:#}")));
-                clock.sleep_until(end);
+                clock.reaches(f32::INFINITY, linger);
                 day.failures.extend(desk.kill().err().map(|error| format!("{error:#}")));
                 Ok(day)
             });
@@ -125,8 +126,7 @@ fn work(arguments: &Arguments, desk: &Desk, copies: &Copies, day: &mut Day) -> R
         Role::Other if random.random_ratio(1, DESKS_PER_SAVER) => random.random_range(SAVE_SECONDS),
         Role::Other => f32::INFINITY,
     };
-    while works_at.min(leaves_at).max(clock.now()) < clock.end() {
-        clock.sleep_until(works_at.min(leaves_at));
+    while clock.reaches(works_at.min(leaves_at), 0.0) {
         if leaves_at <= clock.now() {
             let how = DEPARTURES[fate.random_range(0..DEPARTURES.len())];
             // Only a commit is promised to outlast the disk.

@@ -31,23 +31,23 @@ pub struct Arguments {
     clock: Clock,
 }
 
-pub fn watch(Arguments { name, pid, scrape, clock }: &Arguments) -> Gauges {
-    sample(name, *clock, clock.end(), || vec![*pid], *scrape)
+pub fn watch(Arguments { name, pid, scrape, clock }: &Arguments) -> Result<Gauges> {
+    clock.end_on_signal()?;
+    Ok(sample(name, *clock, 0.0, || vec![*pid], *scrape))
 }
 
-/// From the start until `end`. What cannot be read keeps its last value.
+/// From the start until `linger` seconds after the end. What cannot be read keeps its last value.
 pub fn sample(
     name: &str,
     clock: Clock,
-    end: f32,
+    linger: f32,
     pids: impl Fn() -> Vec<u32>,
     metrics: Option<SocketAddr>,
 ) -> Gauges {
     let cores = std::thread::available_parallelism().map_or(1, Into::into);
     let mut gauges = Gauges { name: name.to_owned(), cores, ..Gauges::default() };
     let (mut values, mut cpu_seconds) = (BTreeMap::new(), HashMap::new());
-    for turn in 0..=(end / SAMPLE_SECONDS) as u32 {
-        clock.sleep_until(turn as f32 * SAMPLE_SECONDS);
+    for turn in (0u32..).take_while(|turn| clock.reaches(*turn as f32 * SAMPLE_SECONDS, linger)) {
         gauges.times.push(clock.now());
         let pids = pids();
         cpu_seconds.extend(pids.iter().flat_map(|&it| meters::cpu_seconds_of(it).map(|s| (it, s))));

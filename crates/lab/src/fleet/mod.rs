@@ -75,7 +75,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Sum { json } => return sum::run(json),
         Command::Write(arguments) => Record::Written(reel::write(&arguments)?),
         Command::Floor(arguments) => Record::Floor(floor::measure(&arguments)?),
-        Command::Watch(arguments) => Record::Server(gauges::watch(&arguments)),
+        Command::Watch(arguments) => Record::Server(gauges::watch(&arguments)?),
         Command::Desks(arguments) => Record::Machine(desks::run(&arguments)?),
         Command::Check { folder } => Record::RightSaves(saves::check(&folder)?),
     };

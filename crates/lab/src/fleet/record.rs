@@ -1,21 +1,28 @@
 //! What each machine prints, as one line of JSON. Times are seconds from the agreed start.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Result;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::load::parse_moment;
 use crate::units::parse_duration;
+
+/// When this process was told to end the morning early.
+static STOPPED_AT: OnceLock<f32> = OnceLock::new();
+const NAP_SECONDS: f32 = 1.0;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Clock {
     /// When the room opens the sequence: Unix seconds, or as 2027-01-04T09:00:00Z
     #[arg(long, value_parser = parse_moment, value_name = "TIME")]
     start_at: Timestamp,
-    /// How long the morning lasts. Allow enough for the slowest reader
+    /// How long the morning lasts. Allow plenty for the slowest reader: SIGUSR1 ends it early
     #[arg(long = "for", value_parser = parse_duration, value_name = "TIME")]
     length: Duration,
 }
@@ -26,7 +33,25 @@ impl Clock {
     }
 
     pub fn end(self) -> f32 {
-        self.length.as_secs_f32()
+        STOPPED_AT.get().map_or(f32::INFINITY, |at| *at).min(self.length.as_secs_f32())
+    }
+
+    pub fn end_on_signal(self) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let mut signals = runtime.block_on(async { signal(SignalKind::user_defined1()) })?;
+        thread::spawn(move || {
+            runtime.block_on(signals.recv()).map(|()| STOPPED_AT.set(self.now()))
+        });
+        Ok(())
+    }
+
+    /// Returns false if the morning, and `linger` seconds after it, ended before `time`.
+    pub fn reaches(self, time: f32, linger: f32) -> bool {
+        let until = || time.min(self.end() + linger);
+        while self.now() < until() {
+            self.sleep_until(until().min(self.now() + NAP_SECONDS));
+        }
+        time.max(self.now()) < self.end() + linger
     }
 
     pub fn sleep_until(self, time: f32) {
