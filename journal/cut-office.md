@@ -83,7 +83,46 @@ For its first minute, a desk's own committed save is now read from that desk. Th
 The next 14 episodes twice ended with a lock folder that nobody held. A `mkdir` that is under way at the cut can reach the hub though its desk then loses. The winner's folder used to merge with that one and delete it,
 which my renaming had ended. I saw that with two desks, by dropping only the hub's replies. A folder that was asked for before the cut now keeps its name.
 
-That did not end it. With five desks on a busy machine, seed 3 left a lock folder in its fifth episode. Seed 4 left a lock file in its third, after its holder got EBUSY. Neither is traced.
+That did not end it. With five desks on a busy machine, seed 3 left a lock folder in its fifth episode. Seed 4 left a lock file in its third, after its holder got EBUSY.
+
+### Requests that the hub never answered
+
+Both had one cause: desks built on a request whose fate they did not know. The seeded test could not see that, as its hub answered at once and its locks were empty.
+It now has a mode in which batches and answers travel, arrive after a cut or are lost, and each lock names its holder. Within the usual 150 seeds, that left a lock folder and gave a lock file two holders.
+
+| What happened | Evidence |
+|---|---|
+| A loser's lock file was followed by its deletion, which waited behind the folder's uploads. Back online, the next lock there took that deletion back, and so never asked the hub | Seed 4's failing turn got its lock in 1 ms while online, and conflicted. A test of its own repeats the skipped request |
+| A loser's folder reached the hub, and nobody deleted it. Or the winner's had merged with one that was since deleted, so that its later steps could land in the next holder's | The seeded test left a folder. Seed 3's log fits the second, and does not prove it |
+| The winner still had the lock when it was back, and met the loser's request at the hub | A test of its own, over five moments of arrival and both orders of return |
+
+| Option | Verdict |
+|---|---|
+| The loser keeps the name for the cut | No. Any request in the seconds before a cut is noticed would shut that lock |
+| The loser sends an ordinary deletion | No. For a folder it can remove the holder's, and it does nothing for a winner that is back first |
+| The winner holds its lock back until the loser has returned | No. The loser may be switched off, and other offices would not see the lock |
+| The hub removes one named version, if that is still there and empty | Chosen. The others were judged on paper |
+
+So every such request is now *abandoned*, the winner's too, and the winner makes the name anew. A desk tells askers which requests it has abandoned. Their makings carry those ids, and so does its own
+clearing up, so it does not matter who is back first. This is the one change to the ledger, and needs the eighth edition. A lock that was won at the cut now passes on within it, too.
+
+More seeds found a fault of mine (10093, 20108, 20491): a request that had given way still succeeded if the hub's news showed it before its program asked again. After that, 15,000 seeds pass for files and as many for folders.
+
+These are all the runs of chaos since, with five desks and a debug build, on a machine with a load of over 100. Its checker and workload are unchanged.
+
+CHAOS
+
+### Restarts, reservations and removals
+
+[An independent test](testing-office-and-pipelines.md) found these. Its scripts showed 13 and 9 failed checks before, and none after.
+
+- **A refused connection passed a desk over at once,** so a restart of 0.1 s gave its locks away. A desk that is down is now asked again while gossip still lists it, for five seconds at most.
+  A mount that is stopped leaves the roster, and costs nothing. An online desk waits only for one that has shown itself adrift. The price is that the next offline lock after a kill waits for gossip's verdict.
+- The restart had two more gaps, which I found by reading. The new process answered before it knew its programs' locks: it now says that it is starting, and counts them as held until it has them again.
+  And it asked nobody until gossip had met its colleagues: for half a second it now presumes those of its last run. So a lone laptop's lock can wait that long, just after a start.
+- **A reservation's holder asked nobody, and refused nobody.** Asking alone would let a colleague shut her out of her own reservation. Refusing alone would miss a lock that was taken before it. She now does both,
+  and ignores colleagues' unsent saves there, which will be held.
+- **Only a save with content kept a lock.** Now any unsent change that takes a guarded file's content from its name does, and so does a committed one that the asker has not heard of.
 
 ## A colleague's desk
 
@@ -140,10 +179,9 @@ That is far more than the tenth that was the aim. It was not measured at that si
 ## What is left
 
 - A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
-- If two desks' requests for one name were under way at the cut, the loser's may have reached the hub. The winner's lock file then conflicts with it, if the winner still has the lock when it
-  is back before the loser. Keeping the name with the loser would shut that lock for the whole cut, and any request in the seconds before a cut is noticed is such a one. Making the request a
-  placeholder would let the loser's deletion remove an empty lock file of the winner's. Both were judged on paper, and not built.
-- A lock folder that was given up at the cut can still be left at the hub, if its request arrives late or lost to an unsent save. Someone must then remove it. Sending its deletion could remove the next holder's.
+- A rename to a lock's name that was given up at the cut can still reach the hub, and is then left there. Removing it would remove the renamed file.
+- A desk that has restarted since a guarded file's deletion committed, and has not listed that folder again, no longer knows that an offline asker has missed it.
+- The EIO at an ordinary path, for a save that committed just before a cut, did not come again in 3,961 reads around seven cuts. In a small office a failed search asks every machine, so my guess above is doubtful.
 - A `job.lock` that is `flock`ed and also written to, as with a process id, is an edited file. Colleagues get EEXIST until it commits.
 - A file that is open at a colleague's desk gives EIO after the reader's own mount restarts, unless it was committed.
 - Nothing reads ahead from one queued frame to the next.

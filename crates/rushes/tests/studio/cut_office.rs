@@ -66,7 +66,7 @@ fn cut_office() -> (Studio, [Workstation; 3]) {
         desk.read("p/bin.avb");
         desk.read("q/notes");
     }
-    // A machine that has only just joined has yet to be told.
+    // A machine that has only just joined has yet to be told, and offline no list ever gains a desk.
     desks.iter().for_each(wait_for_both_colleagues);
     studio.cut(&["soho"]).unwrap();
     desks.iter().for_each(|it| it.wait_for_status("online", false));

@@ -92,3 +92,18 @@ fn w121_a_lock_that_a_program_keeps_across_a_restart_is_never_free_in_between() 
     super::super::unlock(&mut office.desks[BOB], &bobs);
     assert!(office.flock(ANN, LockMode::Exclusive).is_ok());
 }
+
+#[test]
+fn w122_a_bin_that_was_deleted_with_its_folder_stays_too() {
+    let mut office = Office::new();
+    office.desks[ANN].mkdir("p/reel").unwrap();
+    office.desks[ANN].write(&process(), "p/reel/bin.avb", "0");
+    for station in &mut office.desks {
+        station.sync();
+        station.names("p/reel");
+        station.disconnect();
+    }
+    office.desks[ANN].unlink("p/reel/bin.avb").unwrap();
+    office.desks[ANN].rmdir("p/reel").unwrap();
+    assert_eq!(office.create(BOB, "p/reel/bin.lck"), Err(Errno::Exists));
+}

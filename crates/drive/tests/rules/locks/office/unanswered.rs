@@ -1,6 +1,6 @@
 //! Requests for a lock's name that reached the hub, or may yet, though their desks never heard.
 
-use rushes_ledger::{Command, Submission};
+use rushes_ledger::{Change, Command, Operation, Seen, Submission};
 
 use super::*;
 
@@ -133,4 +133,30 @@ fn w117_a_request_that_gave_way_does_not_win_by_showing_in_the_hubs_news() {
         assert_eq!(office.desks[BOB].names("p"), ["bin.avb", "bin.lck"]);
         assert_eq!(bobs.take(&mut office), Err(Errno::Exists));
     }
+}
+
+#[test]
+fn only_an_editor_removes_an_abandoned_name_and_only_while_it_is_empty() {
+    let mut office = Office::new();
+    let (user, project) = (String::from("cy"), office.hub.entry("p").id);
+    office.hub.manage(Action::Grant { user: user.clone(), project, access: Some(Access::Viewer) });
+    office.hub.manage(Action::SetUser { user, admin: None, all_projects: Some(false) });
+    for folder in ["p/full.lock", "p/empty.lock"] {
+        office.mkdir(ANN, folder).unwrap();
+    }
+    office.desks[ANN].write(&process(), "p/full.lock/owner", "ann");
+    office.desks[ANN].sync();
+
+    let cases =
+        [(BOB, "p/bin.avb"), (BOB, "p/full.lock"), (CY, "p/empty.lock"), (BOB, "p/empty.lock")];
+    let removed = cases.map(|(desk, name)| {
+        let entry = office.hub.entry(name);
+        let change = Change::Clear(Seen { at: entry.place(), version: entry.made_by });
+        let (op, made) = (office.desks[desk].drive.new_op_id(), office.hub.time());
+        let operation = Operation { id: op, reservation: None, made, change };
+        let submissions = vec![Submission { abandoned: vec![entry.made_by], ..operation.into() }];
+        office.hub.run(Command::Submit { actor: id(desk).into(), submissions });
+        office.hub.find(name).unwrap().deleted.is_some()
+    });
+    assert_eq!(removed, [false, false, false, true]);
 }
