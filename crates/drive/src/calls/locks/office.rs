@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_format::MachineId;
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Access, FileId, OpId, Place, Refusal, Spot, User};
 use rushes_programs::Shown;
 
@@ -229,9 +230,12 @@ impl Drive {
         }
     }
 
-    /// For a folder whose way up is unknown, only those who may edit everything contest.
+    /// For a folder whose way up is unknown, only those who may edit everything contest. One that has been
+    /// deleted here is still where the hub has it.
     fn contested_project(&self, folder: FileId) -> FileId {
-        self.known_project(folder).unwrap_or(folder)
+        let above = |it: &FileId| Some(self.mirror.entry(*it)?.parent);
+        let mut way = std::iter::successors(Some(folder), above).take(MAX_FOLDER_DEPTH);
+        way.find_map(|it| self.known_project(it)).unwrap_or(folder)
     }
 
     fn has_reserved(&self, now: Now, place: &Place, file: Option<FileId>) -> bool {
