@@ -110,7 +110,11 @@ More seeds found a fault of mine (10093, 20108, 20491): a request that had given
 
 These are all the runs of chaos since, with five desks and a debug build, on a machine with a load of over 100. Its checker and workload are unchanged.
 
-CHAOS
+| Seed | Episodes | Outcome |
+|---|---|---|
+| 3, 4 | 5 each | Kept every promise |
+| 101, 102, 103, 105 | 9, 9, 10, 18 | Kept every promise |
+| 104 | Failed in its fifth | No lock was at fault. A read at a colleague's desk gave EIO: see [what is left](#what-is-left) |
 
 ### Restarts, reservations and removals
 
