@@ -1,6 +1,6 @@
 # Earlier figures
 
-These figures are from `0849f8b1` or before, and "now" and "today" mean the commit that each section names. [The manual](../docs/performance.md) has the present ones.
+These figures are from `7010cf66` or before, and "now" and "today" mean the commit that each section names. [The manual](../docs/performance.md) has the present ones.
 
 The figure that matters most is the slowest reader's time over the **floor**: the time that one plain
 TCP stream takes to carry the sequence once over the uplink. Every byte read is checked.
@@ -8,7 +8,7 @@ TCP stream takes to carry the sequence once over the uplink. Every byte read is 
 
 A cell lists every run, so **one number means one run**. Each run has its own seed. Each row or section names its commit.
 `b4bd2a3` and `10a7bcf` differ from the release `87b3e4c` by a few fixes, and `5ed9e98` and the release `01544c6b` are newer.
-Any other id of seven digits is older, and any other of eight lies between `01544c6b` and the release `e083d0a1`. Only the next two sections are from after that release.
+Any other id of seven digits is older, and any other of eight lies between `01544c6b` and the release `e083d0a1`. Only the next three sections are from after that release.
 `8cbe9d0` is the release before; one build of the lab drives both, through `--binary`, in turn on one machine.
 
 Unless a section says otherwise, that is machine **A**: an idle virtual machine with 32 cores (AMD EPYC),
@@ -17,9 +17,102 @@ Machine **B** is an idle virtual machine with 8 faster cores (AMD EPYC, AVX-512)
 Commands are `rushes lab bench …`, with `TMPDIR=/dev/shm` except for `single` and `everyday`.
 [The journal](measurements.md) has the method's details and older commits' figures.
 
+## 7010cf66 against 990f25c7
+
+The [benchmarks](../docs/lab.md#benchmarks) need root and a release build. A root mount uses [passthrough](../docs/security.md#passthrough), as an artist's does with the package installed.
+The crowds ran on one idle virtual machine and the rest on another, each with 32 AMD EPYC cores, no AVX-512, 128 GiB and Linux 6.18. Such machines differ by up to twofold from day to day, so compare within a row.
+
+`7010cf66` and the release `990f25c7` took turns, three times each, with seed 1, after a warm-up of each that is not counted. The newer lab drove both, through `--binary`.
+`STILLS` is a folder with a camera's raw frame, from which [the footage is made](../docs/lab.md#real-pictures).
+
+```sh
+export TMPDIR=/dev/shm
+crowd="rushes lab bench crowd --rtt 20ms --tmpfs --case frames --pictures STILLS"
+$crowd --size 4GiB --uplink 10gbit --lan 25gbit --readers 1      # also 2, and 4 with --own-cores
+$crowd --size 512MiB --readers 16                                # 1 Gbit/s
+rushes lab bench desk --case reads --cores 8 --pictures STILLS
+rushes lab bench desk --case reads --cores 4 --frames 5000 --frame-size 300KB
+env -u TMPDIR rushes lab bench single --tmpfs
+```
+
+A cell lists every run in order, so **one number means one run**. Linked rows and groups come from other builds, and the link gives their method. † marks a busy machine.
+
+| | Goal | `7010cf66` | `990f25c7` | |
+|---|---|---|---|---|
+| **Cold DPX at 10 Gbit/s** | | | | |
+| One reader, over the floor | 0.55 | 0.528, 0.530, 0.527 | 0.86, 0.88, 0.86 | Met |
+| Its CPU seconds a GB | | 2.3, 2.5, 2.5 | 3.1, 3.0, 3.1 | |
+| Its peak memory, MiB | 120 and eight frames: 173 | 223, 212, 225 | 152, 149, 156 | **Missed** |
+| Two readers, over the floor | 0.55 | 0.570, 0.549, 0.565 | 0.98, 1.02, 0.95 | **Missed** twice |
+| Their CPU seconds a GB | | 3.0, 2.9, 2.9 | 3.8, 3.9, 3.7 | |
+| Four readers with eight cores each, over the floor | 0.70 | 0.78, 0.79, 0.77 | 1.12, 1.10, 1.00 | **Missed** |
+| Their CPU seconds a GB | 2.6 | 3.3, 3.3, 3.2 | 4.3, 4.2, 4.0 | **Missed** |
+| Uplink bytes over a plain copy's, in all nine runs | One coded copy | 0.48 | 0.48 | Met |
+| [Late 4K frames](a-noisy-uplink.md#on-an-idle-machine) of 288, with a reader lost and the store restarted | None | 9, 3, 21 | | **Missed** |
+| **Cold DPX at 1 Gbit/s** | | | | |
+| Sixteen readers, over the floor | 0.50 | 0.502, 0.505, 0.507 | 0.531, 0.513, 0.517 | **Missed**, narrowly |
+| Their longest gap, s | 0.5 | 0.06, 0.05, 0.07 | 0.10, 0.09, 0.08 | Met |
+| Their CPU seconds a GB | 3 | 4.6, 4.7, 4.8 | 5.3, 5.2, 4.9 | **Missed** |
+| **One desk in a warm office** | | | | |
+| 4K DPX, with one thread on eight cores, GB/s | 3.4 | 3.24, 3.22, 3.31 | 2.06, 1.87, 1.76 | **Missed** |
+| Its CPU seconds a GB | 1.5 | 2.0, 1.9, 1.9 | 2.7, 2.8, 2.9 | **Missed** |
+| Its peak memory, MiB | 120 and eight frames: 390 | 270, 280, 264 | 133, 124, 119 | Met |
+| Frames of 300 KB on four cores, a second | 3,000 | 1,460, 1,380, 1,530 | 970, 930, 920 | **Missed** |
+| [A movie](ways-of-reading.md#on-an-idle-machine) by `sendfile`; mapped windows; rows: the median over plain reads' | 0.8 | 0.65; 0.53; 0.15 | | **Missed** |
+| **One workstation, on noise and unshaped links** | | | | |
+| A cold read, GB/s | 1.5 | 1.24, 1.26, 1.22 | 1.30, 1.23, 1.28 | **Missed** |
+| A read from the local cache, GB/s | 2.4 | 1.63, 1.75, 1.58 | 1.63, 1.48, 1.50 | **Missed** |
+| A large synced write, GB/s | 1.1 | 0.83, 0.89, 0.89 | 0.90, 0.83, 0.88 | **Missed** |
+| The same on the bare disk | | 1.69, 1.87, 1.87 | 1.96, 1.78, 1.56 | |
+| A synced save of 100 KB, p50, ms | 1.5 | 2.5, 2.6, 2.4 | 2.1, 2.7, 2.6 | **Missed** |
+| Its p99, ms | 4 | 4.4, 4.6, 4.1 | 4.0, 4.7, 4.5 | **Missed** |
+| A small save until a colleague reads it, p50, ms | 10 | 8.4, 8.8, 8.0 | 7.5, 9.2, 8.5 | Met |
+| Small files created and synced, a second | 1,500 | 704, 668, 715 | 735, 599, 685 | **Missed** |
+| A cold `ls -l` of 5,000 files, s | 0.2 | 0.13, 0.14, 0.13 | 0.13, 0.11, 0.10 | Met |
+| A cold read of 4 KiB in mid-file, p50, ms | 5 | 4.0, 3.5, 4.0 | 3.6, 4.7, 4.4 | Met |
+| Memory when idle, MiB | 30 | 46, 45, 44 | 42, 42, 42 | **Missed** |
+| Its peak in the cold read, MiB | 120 | 170, 171, 169 | 166, 159, 165 | **Missed** |
+| **[The hub at ten million files](hub-engine.md#ten-million-files), in a single run** | | | Did not end in 700 s | |
+| Commits a second | 20,000 | 11,496 | | **Missed** |
+| The p99 of a commit, and of a listing, over that at 100,000 files | 2 | 1.6; 1.1 | | Met |
+| A replica's memory, MiB; its disk, bytes a file | 4,096; 600 | 1,460; 373 | | Met |
+| Restarting a replica, s | 10 | 3.9 | | Met |
+| After the leader dies: the first commit; the slowest, s | 2 | 1.39; 2.07 | | Met; **missed** |
+| **Stores, farms and long sequences** | | | | |
+| [A store slowed to 20 Mbit/s](several-stores.md#a-slow-store) beside a well one: time over a healthy read's, at 400 Mbit/s | 1.5 | 1.31†, 1.34† | 11 to 19† | Met |
+| [One slowed to 150 Mbit/s](a-noisy-uplink.md#a-store-slowed-to-a-seventh), at 1 Gbit/s | 1.5 | 1.50†, 1.38†, 1.52† | | **Missed** once |
+| Three offices with [their own stores](several-stores.md#stores-of-an-offices-own), over one alone | 1.1 | 1.07† | Not possible | Met |
+| [24 starved nodes](busy-processors.md) load small files: bytes sent over bytes read | 3 | 1.5†, 1.6†, 1.7† | 23† | Met |
+| [Memory after 100,000 frames](long-sequences.md#with-the-release-build), over that after 5,000: the writer; the reader | 1.2 | 1.9†; 1.20† | 3.8†; 1.9† | **Missed**; at the limit |
+| **Pipelines and outages** | | | | |
+| [A rez launch](waiting-for-the-hub.md) with `--wait-for-hub all`, over an ordinary mount's: three series | 1.3 | 1.6†, 2.0†, 3.0† | 26† | **Missed** |
+| [A small save over S3](small-saves.md) 50 ms away, until it is read elsewhere, ms | 130 | 148†, 148†, 143† | 351†, 371†, 366† | **Missed** |
+| [Small files imported](catching-up.md#small-files), a second | 1,000 | 470†, 482†, 383† | | **Missed** |
+| [With the uplink cut](cut-office.md#a-colleagues-desk), the longest until a save shows at the next desk, s | 1 | 0.22† | Never | Met |
+| [The longest pause](testing-takeover.md) as a mount restarts or crashes, s | 1 | 0.79†, 0.56†, 0.99† | Reads fail | Met |
+| [400 reconnecting workstations](upkeep.md#goals-that-are-still-missed) are decided, s; with the leader killed | 3 | 4.3; 7.0 | | **Missed** |
+
+The room of four is limited by [each program's waits](what-a-room-waits-for.md#the-limit). A lone workstation on noise is no quicker than the release.
+
+### The first whole morning
+
+Eighty readers, each on a virtual machine with four cores, read one cold 200 GB sequence of DPX over 1 Gbit/s, in a studio of 1,100 workstations with full caches. About 5% left each minute, and others saved.
+A shorter run of 40 GB lost the hub's leader and the store in use together. Each is a single run of [`rushes lab fleet`](../docs/lab.md#the-whole-morning), on a patched development build.
+
+| | Goal | 200 GB | 40 GB, with the losses | |
+|---|---|---|---|---|
+| Over the floor of what each had read: the median reader; the slowest | 0.50, or 0.52 with the losses | 0.72; 0.96 | 0.63; 1.01 | **Missed** |
+| Readers who finished within the run's time | All | None; the furthest had 163 GB | 77 of 81 | **Missed** |
+| The longest gap after the first frame, s | 0.5, or 2 with the losses | 7.8 | 2.9 | **Missed** |
+| Copies pulled | 1.02 | 1.01 | 1.00 | Met |
+| Wrong bytes; lost saves | None | None | None | Met |
+| Until three copies are back, p99, s | 5 | 7.4 | 3.2 | **Missed** once |
+
+The first column leaves out 23 readers who started late. Readers mostly waited, since the store kept the uplink only two thirds full. [The journal](the-whole-morning.md) shows where the time went. The store has [since been changed](a-noisy-uplink.md), and these runs were not repeated.
+
 ## 0849f8b1 against 990f25c7
 
-The builds took turns, three times each, with seed 1 and [the manual's commands](../docs/performance.md#method), after a warm-up of each. The host was busiest during each build's third run.
+The builds took turns, three times each, with seed 1 and the commands above, after a warm-up of each. The host was busiest during each build's third run.
 The lab's caches for a crowd still had small pages. In this section † marks a busy machine and a development build.
 
 | | Goal | `0849f8b1` | `990f25c7` | |
