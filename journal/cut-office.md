@@ -108,13 +108,14 @@ clearing up, so it does not matter who is back first. This is the one change to 
 
 More seeds found a fault of mine (10093, 20108, 20491): a request that had given way still succeeded if the hub's news showed it before its program asked again. After that, 15,000 seeds pass for files and as many for folders.
 
-These are all the runs of chaos since, with five desks and a debug build, on a machine with a load of over 100. Its checker and workload are unchanged.
+These are all the runs of chaos since, with five desks and a debug build, on an overloaded machine. Its checker and workload are unchanged.
 
 | Seed | Episodes | Outcome |
 |---|---|---|
 | 3, 4 | 5 each | Kept every promise |
 | 101, 102, 103, 105 | 9, 9, 10, 18 | Kept every promise |
 | 104 | Failed in its fifth | No lock was at fault. A read at a colleague's desk gave EIO: see [what is left](#what-is-left) |
+| 201, 202, 203 | 7 each | Kept every promise. These had extra logging, to trace that |
 
 ### Restarts, reservations and removals
 
@@ -126,7 +127,7 @@ These are all the runs of chaos since, with five desks and a debug build, on a m
   And it asked nobody until gossip had met its colleagues: for half a second it now presumes those of its last run. So a lone laptop's lock can wait that long, just after a start.
 - **A reservation's holder asked nobody, and refused nobody.** Asking alone would let a colleague shut her out of her own reservation. Refusing alone would miss a lock that was taken before it. She now does both,
   and ignores colleagues' unsent saves there, which will be held.
-- **Only a save with content kept a lock.** Now any unsent change that takes a guarded file's content from its name does, and so does a committed one that the asker has not heard of.
+- **Only a save with content kept a lock.** Now any unsent change that takes a guarded file's content from its name does, even with its folder, and so does a committed one that the asker has not heard of.
 
 ## A colleague's desk
 
@@ -185,7 +186,11 @@ That is far more than the tenth that was the aim. It was not measured at that si
 - A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
 - A rename to a lock's name that was given up at the cut can still reach the hub, and is then left there. Removing it would remove the renamed file.
 - A desk that has restarted since a guarded file's deletion committed, and has not listed that folder again, no longer knows that an offline asker has missed it.
-- The EIO at an ordinary path, for a save that committed just before a cut, did not come again in 3,961 reads around seven cuts. In a small office a failed search asks every machine, so my guess above is doubtful.
+- **A save that has just committed can be in no cache of its office,** and then gives EIO while the bucket is away, at its author's desk too. That was seed 104, where the author itself lacked a block 0.6 s after saving.
+  My guess above, that its keeper had not heard, is probably wrong: in a small office a failed search asks every machine. The author's copy is only a spare, and a full cache keeps an eighth of itself for those, which is 12 MiB in chaos.
+  With each copy logged, 75 of about 5,000 left their author's cache within 2 s, and some within 0.3 s. I take it that seed 104's went before the office had copied it, in the rush after an outage; that run did not log evictions.
+  Scripts that saved and read around 27 cuts did not repeat it. Giving a new save's copy a higher class, or keeping its staged bytes for a minute, should end it. Each changes what a full cache or disk gives up, and neither was tried.
+- With two stores, a receipt just after an outage sometimes lacks a block that the same attempt had delivered. The save is then sent again. That is not traced.
 - A `job.lock` that is `flock`ed and also written to, as with a process id, is an edited file. Colleagues get EEXIST until it commits.
 - A file that is open at a colleague's desk gives EIO after the reader's own mount restarts, unless it was committed.
 - Nothing reads ahead from one queued frame to the next.

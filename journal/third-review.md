@@ -59,4 +59,7 @@ The launcher now logs every unplanned ending, and chaos, the fleet and the tests
 
 `w106_a_later_log_is_applied_to_a_plain_copy_of_its_database` is back with its four cases, and also requires that no conflict opens. The outgrown journal and the connection that stayed open are now
 `limit_w91_so_does_*`, which require the rows that a local disk gives, and the right rows at version 1. `w60_nor_is_the_half_the_version_if_its_release_is_prompt` requires the notice that goes with its outcome.
-The product needed no change for any of them, and each passed 100 times on an overloaded machine. The `cut_office` fixture is not mended.
+The product needed no change for any of them, and each passed 100 times on an overloaded machine.
+
+The `cut_office` fixture stays as it is. Offline, no list of colleagues ever gains a desk, by design, so waiting for only one desk would bring back the failure of one run in twenty.
+What a desk can learn in a cut is where its colleagues are. `a_lock_has_one_holder_*` and `a_desk_that_was_off_*` require that, of a desk that starts without the hub.
