@@ -2,10 +2,12 @@
 //! its file, once and in order, or is named as lost. None replaces anything, and nor does a save
 //! that was built on a lost version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
-use rushes_ledger::{Change, ConflictReason, Name, NameKey, OpId, Operation, SaveKind, Verdict};
+use rushes_ledger::{
+    Change, ConflictReason, FileId, Name, NameKey, OpId, Operation, Place, SaveKind, Verdict,
+};
 
 use super::names::{Step, Turn};
 use super::require;
@@ -19,6 +21,8 @@ const SCRATCH: [&str; 5] = ["@", "~", ".tmp", ".temp", ".part"];
 struct Save {
     op: OpId,
     machine: MachineId,
+    /// As the hub knew it then.
+    folder: FileId,
     name: NameKey,
     /// `None` for a scratch file that was renamed here. It may come back under both names.
     bytes: Option<Bytes>,
@@ -58,10 +62,9 @@ impl Salvage {
         if let Change::Move { from, to, .. } = &operation.change
             && SCRATCH.iter().any(|it| from.at.name.to_string().contains(it))
         {
-            self.note(step, to.name.key(), None);
+            self.note(step, to, None);
         }
         let Change::Put(put) = &operation.change else { return Ok(()) };
-        let name = put.at.name.key();
         if is_recovery(operation) {
             let is_harmless = |turn: &Turn| {
                 turn.before.iter().all(|old| {
@@ -94,14 +97,16 @@ impl Salvage {
             );
         }
         if !matches!(put.kind, SaveKind::Backup | SaveKind::Exclusive) && verdict.file().is_some() {
-            self.note(step, name, step.content.clone());
+            self.note(step, &put.at, step.content.clone());
         }
         Ok(())
     }
 
-    fn note(&mut self, step: &Step, name: NameKey, bytes: Option<Bytes>) {
+    fn note(&mut self, step: &Step, at: &Place, bytes: Option<Bytes>) {
+        let name = at.name.key();
+        let folder = step.turns.iter().find(|it| it.name == name).map_or(at.folder, |it| it.folder);
         self.saves.retain(|it| it.op != step.op);
-        self.saves.push(Save { op: step.op, machine: step.machine, name, bytes });
+        self.saves.push(Save { op: step.op, machine: step.machine, folder, name, bytes });
     }
 
     pub fn check(
@@ -115,15 +120,20 @@ impl Salvage {
         let missing = owed.clone();
         for file in files {
             let Some(name) = recovered_name(&file.path) else { continue };
-            let mut in_order = missing.iter();
+            // Two lost folders can merge, and each one's saves have an order of their own.
+            let mut last_of = BTreeMap::<FileId, usize>::new();
             for (version, bytes) in file.history.iter().filter(|(_, bytes)| bytes.is_some()) {
                 let machine = version.author.machine;
                 let is_here = |it: &Save| it.machine == machine && it.name == name;
                 let is_it = |it: &&Save| is_here(it) && (it.bytes == *bytes || it.bytes.is_none());
                 let place = owed.iter().position(|it| is_here(it) && it.bytes == *bytes);
                 let place = place.or_else(|| owed.iter().position(is_it));
+                let next = missing.iter().enumerate().find(|(at, it)| {
+                    is_it(it) && last_of.get(&it.folder).is_none_or(|last| last < at)
+                });
+                last_of.extend(next.map(|(at, it)| (it.folder, at)));
                 require!(
-                    !survivors.contains(&machine) || place.is_some() && in_order.any(is_it),
+                    !survivors.contains(&machine) || place.is_some() && next.is_some(),
                     "{} has {bytes:?} twice, out of order, or though it was never lost",
                     file.path
                 );
