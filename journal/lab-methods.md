@@ -187,6 +187,7 @@ links for crowds of 1 to 80, prints a JSON line for each run, and draws `docs/cr
 machine can play 80 readers; `--help` lists the sizes. `--pictures PATH` runs them all on one movie of real pictures, v210 unless
 `--format` says otherwise. rclone then uses its `compress` remote, and Varnish serves a zipped copy; libtorrent has no compression.
 `scripts/compare desk` times one desk against MooseFS with three chunk servers.
+`scripts/rivals/small_files.py` times `tar` and `rsync` beside MooseFS and SeaweedFS, and `scripts/checks/launch.py` times a launch with rez.
 
 ### On separate machines
 

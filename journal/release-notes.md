@@ -47,6 +47,8 @@ These are the notes that came with each release, in full. [The changelog](../CHA
 - `status` and `sync --archived` name the files that are never sent, such as `Thumbs.db`. Read that before you wipe a card.
 - Offline, `cp` and `mv` of files between projects need no bytes. A folder that a colleague has moved, and that was not listed since, gives EIO.
 - `reserve`, `pin` and `warm` have the hub confirm what has the path.
+- A queue no longer waits for good after the hub has lost history twice. Two rare ways of replacing or deleting a colleague's unread version with only a notice now make a conflict.
+- A large write that leaves gaps no longer keeps room set aside that other writes need on a short disk.
 - Over S3, a small save reaches a colleague in two trips to the bucket, where it took six.
 
 ### SMB

@@ -29,6 +29,7 @@ the bases that reads have begun, for the few milliseconds until the queue has th
 Version 7 adds tables of each project's maps and accepted paths for cuts, of when each project was last read, and of the workstation's colleagues. An operation may have `follows`, `changes_project`, `data_seen` and `is_open`,
 a draft `may_hold_commits`, either of them a `project`, a base a `first_move`, row `Z` `owes_report`, and a listing `is_outdated`.
 A deletion has an `outdated_base` if it takes a colleague's version that was never loaded, and `is_outdated` if it is judged by that.
+Version 7 also has the action `Abandon` and the table `&`, for requests for a lock's name that the hub never answered. A submission names those in `abandoned`, which only the eighth edition reads.
 
 ## The editions of the ledger
 
