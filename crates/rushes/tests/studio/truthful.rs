@@ -285,6 +285,7 @@ fn import_tells_the_author_of_what_it_overwrites_and_reports_a_conflict() {
     edit();
     a.shell("rm p/cut");
     a.sync();
+    a.rushes_fails(&["import", &source, "p"]);
     assert_eq!(a.json(&["import", &source, "p"])["imported"], 0);
     // Only an import that does not remember the file brings it again.
     fs::remove_dir_all(a.data.join("imports")).unwrap();
