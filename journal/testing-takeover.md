@@ -9,7 +9,7 @@ Each row is one run of a debug build, on loopback and a very busy machine.
 | `--seed 2 --crash-share 0 --passthrough all` | 41 | 0 | 7,068 | 818 (0) | 125 | 0.56 s | Passes |
 | `--seed 3 --crash-share 0.35` | 32 | 7 | 7,031 | 818 (23) | 131 | 0.99 s, 0.69 s | Fails: finds 1 and 2 |
 | The defaults, after the mends of [takeover](takeover.md), on a quieter machine | 36 | 6 | 7,487 | 853 (20) | 129 | 0.23 s, 0.15 s | Fails: find 1, as 12 holders got EIO on a handle that had been open to write at a crash |
-| The defaults, once [unwritten handles go on](bugs/W118-crash-under-a-redirection.md) | 23 | 5 | 7,063 | 763 (20) | 108 | 1.32 s, 0.54 s | Passes, as do `--seed 2` and `--seed 3` with `--crash-share 0.35` |
+| The defaults, with [a mend of find 1 that was taken out again](bugs/W118-crash-under-a-redirection.md#a-handle-that-had-not-written) | 23 | 5 | 7,063 | 763 (20) | 108 | 1.32 s, 0.54 s | Passes, as do `--seed 2` and `--seed 3` with `--crash-share 0.35` |
 
 There was no wrong byte, second holder, half file, hang, or failed call at a restart.
 

@@ -14,13 +14,19 @@ None was built. Test: `takeover::known_bug_w118_*`.
 
 ## A handle that had not written
 
-**Showed.** After a crash it gave EIO to `read` and `close`, so a program that opens a file to read and write only in order to lock it failed.
+After a crash it gives EIO to `read` and `close`, so a program that opens a file to read and write only in order to lock it fails. Its lock stays.
 
-**Fix.** While its draft equals a version, such a handle is recorded as a reader of that. The entry is withdrawn before the draft's first change, and before Linux is given a page that a mapping could store to.
-After a crash its first change gives EIO, and so does everything after that, `close` too (`mount/src/volume/unchanged.rs`).
+**Tried,** in `980f6cbb` and `eb76876d`. While its draft equalled a version, such a handle was recorded as a reader of that, and was lost at its first change. `scripts/checks/takeover.py` then passed with three seeds. An independent test found two faults:
 
-**A fault of the fix.** A mapping that had touched no page before the crash could then load one, and its stores were dropped with no error. A request for a page now loses the handle too, so that program gets SIGBUS as before.
+- A mapping that had touched no page before the crash could load one afterwards, and its stores were dropped with no error. The second commit mended that.
+- Opens to write share their bytes, and a reader does not. So after another program had written, the handle read old bytes with no error, and its program's next save replaced that work untold.
 
-**Test.** `takeover::a_handle_that_could_write_*`.
+EIO is safe, so it was taken out. The check now allows what the manual says: EIO from a handle that was open to write at a crash, but never from the lock itself.
 
-**Left.** A handle that is write-only, is SQLite's, has made its file or has been mapped still gives EIO.
+## Stores after a crash
+
+**Showed.** A program had mapped a file, touched a page and closed the descriptor. Its stores to that page after a crash were refused as they were written back, which `munmap` does not report. Nobody was told.
+
+**Fix.** The first write-back through a lost handle gives a notice. Test: `takeover::stores_through_a_mapping_*`.
+
+**Left.** Those stores are not kept. There is no notice if the file has lost its name, or is a SQLite connection's.

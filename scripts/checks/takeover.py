@@ -168,8 +168,9 @@ def list_slowly(me: Program) -> None:
 def take_turns(kind: str, me: Program) -> None:
     lock = fcntl.flock if kind == "flock" else fcntl.lockf
     for _ in me.rounds():
-        with me.call("lock", kind), opened(me.show / kind, os.O_RDWR) as file:
+        with me.call("lock", kind) as call, opened(me.show / kind, os.O_RDWR) as file:
             lock(file, fcntl.LOCK_EX)
+            call.got = "locked"
             with me.call("hold", kind):
                 me.rest(1)
                 os.pread(file, 1, 0)
@@ -272,9 +273,14 @@ def overlap(one: Call, other: Call) -> bool:
 
 def check_calls(calls: list[Call]) -> Iterator[str]:
     crashes = [it for it in calls if it.what == "crash"]
+    opens = [it for it in calls if it.what == "lock"]
     for call in calls:
-        crashed = any(overlap(call, it) for it in crashes)
-        excused = call.what == "save" and crashed and "Input/output error" in call.error
+        # A holder's file has been open to write since before its wait. The lock itself must not fail.
+        around = (it for it in opens if it.who == call.who and overlap(it, call))
+        span = next(around, call) if call.what == "hold" else call
+        crashed = any(overlap(span, it) for it in crashes)
+        is_writer = call.what in ["save", "hold"] or (call.what == "lock" and call.got == "locked")
+        excused = is_writer and crashed and "Input/output error" in call.error
         if call.wrong or (call.error and not excused):
             yield f"{call}, {'across' if crashed else 'with no'} crash"
         if call.ended - call.began > HANG_SECONDS and call.what != "lock":

@@ -1,6 +1,5 @@
 //! The bytes behind an open file: one version for good, or a live draft.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -48,8 +47,6 @@ pub(crate) struct OpenDraft {
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
     pub as_journal: Mutex<AsJournal>,
-    /// The handles that would go on reading its version after a crash.
-    pub unchanged: Mutex<BTreeSet<u64>>,
 }
 
 impl OpenDraft {
@@ -66,7 +63,6 @@ impl OpenDraft {
             stale_pages: Mutex::default(),
             filling: Arc::default(),
             as_journal: Mutex::default(),
-            unchanged: Mutex::default(),
         }
     }
 

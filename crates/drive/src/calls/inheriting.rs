@@ -75,6 +75,13 @@ impl Drive {
         self.drafts.handles.get(&writer).map(|it| it.draft)
     }
 
+    pub fn tell_of_lost_mapping(&mut self, now: Now, node: NodeId) {
+        let Some(shown) = self.shown_as(node) else { return };
+        let text = "was not saved: its program changed it through a mapping that a crash of the \
+                    mount has ended. Open the file again, and make those changes again";
+        self.tell(now, self.path_to(&shown.place), text);
+    }
+
     pub fn tell_of_lost_lock(&mut self, now: Now, node: NodeId) {
         let Some(shown) = self.shown_as(node) else { return };
         let text = "could not be locked again after the mount had restarted, so the program that held \

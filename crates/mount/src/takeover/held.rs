@@ -75,9 +75,6 @@ pub(crate) struct OpenVersion {
     pub stored: Option<FileRef>,
     pub growing: Option<(FileId, Run)>,
     pub is_direct: bool,
-    /// It was opened to write too.
-    #[serde(default)]
-    pub could_write: bool,
     pub size: u64,
     pub st_ino: u64,
     pub mode: u16,

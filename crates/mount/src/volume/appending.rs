@@ -31,7 +31,7 @@ impl Volume {
         handle: FileHandle,
         offset: u64,
     ) -> Result<()> {
-        let handle = self.handle_to_change(handle)?;
+        let handle = self.handle(handle)?;
         let draft = &handle.writer()?.draft;
         if offset == draft.bytes.len() {
             return Ok(());
@@ -109,7 +109,6 @@ impl Volume {
 
     fn start_over(&self, draft: &OpenDraft, newest: &Saved) -> bool {
         let Ok(bytes) = self.workstation.bytes_of(&newest.content) else { return false };
-        self.record_change(draft);
         let revision = draft.bytes.start_over(draft.bytes.revision(), &bytes);
         revision.inspect(|it| *draft.equal_to.lock() = Some((newest.version, *it))).is_some()
     }

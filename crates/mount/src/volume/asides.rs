@@ -49,7 +49,6 @@ impl Volume {
     ) -> Result<Turn<'a>> {
         let draft = &writer.draft;
         let mut turn = Turn { _changing: draft.changing.lock(), draft: &draft.bytes, aside: None };
-        self.record_change(draft);
         if draft.is_shared.load(Ordering::SeqCst) {
             let touch = touch(draft.bytes.len());
             let (copies, also) = self.workstation.with_drive(|drive, _| {

@@ -178,9 +178,6 @@ impl Volume {
                 let (number, body) = (FileHandle(it.number), Body::Draft(draft.clone()));
                 locked.inodes.opened(inode, &body);
                 locked.drive.keep_file(node, true);
-                if held.handles[&it.number].version.is_some() {
-                    draft.unchanged.lock().insert(it.number);
-                }
                 let writer = it.writer.map(|writer| writer.restore(draft.clone(), &it.opener));
                 let handle =
                     Handle { writer, ..Handle::new(number, inode, node, it.opener.process, body) };

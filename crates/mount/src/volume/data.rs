@@ -39,9 +39,6 @@ impl Volume {
         len: u32,
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
-        if !is_call {
-            self.handle_to_change(handle).ok();
-        }
         let handle = self.handle_to_read(sender, handle).await?;
         let opener = handle.opener;
         let read = self.read_handle(sender.thread, handle, offset, len, is_call).await;
@@ -93,7 +90,6 @@ impl Volume {
         }
         if let (false, Body::Draft(draft)) = (is_call, &reader.body) {
             let _no_writes = draft.filling.write().await;
-            self.record_change(draft);
             draft.stale_pages.lock().note_fill(offset..end);
         }
         let parts = match reader.read(self.workstation.readers(), offset, len.into()).await {
@@ -203,7 +199,7 @@ impl Volume {
         handle: FileHandle,
         size: u64,
     ) -> Result<()> {
-        let handle = self.handle_to_change(handle)?;
+        let handle = self.handle(handle)?;
         let writer = handle.writer()?;
         let by = writer.process_of(sender.thread);
         match size {
@@ -287,7 +283,7 @@ impl Volume {
         len: u64,
         mode: FallocateFlags,
     ) -> Result<()> {
-        let open = self.handle_to_change(handle)?;
+        let open = self.handle(handle)?;
         let writer = open.writer()?;
         let end = offset.checked_add(len).ok_or(Errno::EFBIG)?;
         if mode
@@ -360,8 +356,7 @@ impl Volume {
         len: u64,
         is_allowed: bool,
     ) -> Result<u64> {
-        let source = self.handle_to_read(sender, from.0).await?;
-        let target = self.handle_to_change(to.0)?;
+        let (source, target) = (self.handle_to_read(sender, from.0).await?, self.handle(to.0)?);
         let writer = target.writer()?;
         let excerpt = source.reader.body.excerpt(from.1, len);
         let left = match &excerpt {

@@ -1,6 +1,6 @@
 //! Recording open files, and carrying on with those that an earlier process recorded.
 //!
-//! A handle that read a version, or is [`unchanged`](super::unchanged), goes on reading it. Any other is *lost*: it can still hold and take locks,
+//! A handle that read a version goes on reading it. Any other is *lost*: it can still hold and take locks,
 //! as `flock 9` with `9>>lock` must, and everything else gives EIO.
 
 use std::collections::{HashMap, HashSet};
@@ -10,8 +10,7 @@ use std::sync::atomic::Ordering;
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Stat, Watch};
-use rushes_format::FileRef;
-use rushes_ledger::{Name, OpId};
+use rushes_ledger::Name;
 use rushes_programs::spot_of;
 use rushes_staging::Snapshot;
 
@@ -61,22 +60,9 @@ impl Volume {
             Body::Draft(draft) => (None, draft.bytes.len()),
             _ => return None,
         };
-        let Shows::Version(id) = self.inodes.lock().get(handle.inode).ok()?.shows else {
-            return None;
-        };
-        self.describe_version(handle, by, id, stored, size)
-    }
-
-    pub(super) fn describe_version(
-        &self,
-        handle: &Handle,
-        by: &Caller,
-        id: OpId,
-        stored: Option<FileRef>,
-        size: u64,
-    ) -> Option<OpenVersion> {
         let mut inodes = self.inodes.lock();
         let inode = inodes.get(handle.inode).ok()?;
+        let Shows::Version(id) = inode.shows else { return None };
         // Samba's readers may have another version than their inode, so it tells nothing of their bytes.
         (stored.is_some() || !handle.is_sambas).then(|| OpenVersion {
             id,
@@ -84,7 +70,6 @@ impl Volume {
             stored,
             growing: handle.growing.get().map(|it| (it.file, it.run)),
             is_direct: handle.direct_reads.get().is_some(),
-            could_write: handle.writer.is_some(),
             size,
             st_ino: inode.attributes.ino.0,
             mode: inode.attributes.perm,
@@ -189,8 +174,7 @@ impl Volume {
         if version.is_direct {
             handle.direct_reads.get_or_init(|| DirectReads::by(&version.by.program));
         }
-        let could_write = version.could_write;
-        Handle { is_sambas: version.by.process.is_client(), could_write, ..handle }
+        Handle { is_sambas: version.by.process.is_client(), ..handle }
     }
 
     fn bytes_of_inherited(&self, version: &OpenVersion, stat: Option<&Stat>) -> Option<Snapshot> {
@@ -207,8 +191,7 @@ impl Volume {
     /// Some of its reads may have gone unreported, so it counts as having read all, and proves nothing.
     /// Where reads could move a base, only those from now on count.
     fn resume_reading(self: &Arc<Self>, number: FileHandle, version: &OpenVersion) {
-        let handle = self.handle(number).ok().filter(|it| it.writer.is_none());
-        let Some(handle) = handle else { return };
+        let Ok(handle) = self.handle(number) else { return };
         let (by, found) = (&version.by, Readable::Version(handle.node, version.id));
         match self.judge(|judge, now| judge.open_to_read(now, by, found)) {
             Some((Watch::Exact, reading)) => {
@@ -277,6 +260,16 @@ impl Volume {
             self.note_failed_read(sender, opener).await;
         }
         is_lost
+    }
+
+    /// Before a write-back. No program hears that one has failed, unless it syncs.
+    pub(super) fn tell_if_stores_are_lost(&self, number: FileHandle) {
+        if let Ok(handle) = self.any_handle(number)
+            && handle.is_lost.load(Ordering::Relaxed)
+            && !handle.has_lost_stores.swap(true, Ordering::Relaxed)
+        {
+            self.workstation.with_drive(|drive, now| drive.tell_of_lost_mapping(now, handle.node));
+        }
     }
 
     /// Whether a change must fail: it may have been made already, or was an earlier process's echo.

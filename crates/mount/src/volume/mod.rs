@@ -35,7 +35,6 @@ mod space;
 mod streams;
 mod taking_turns;
 mod twins;
-mod unchanged;
 mod unmapping;
 mod viewers;
 mod waiting;
@@ -150,8 +149,8 @@ struct Handle {
     drafts_reader: OnceLock<Caller>,
     /// See [`inheriting`].
     is_lost: AtomicBool,
-    /// It had a writer in an earlier process: see [`unchanged`].
-    could_write: bool,
+    /// It is lost, and its user has been told that a mapping has stored to it since.
+    has_lost_stores: AtomicBool,
 }
 
 struct Writer {
@@ -370,7 +369,7 @@ impl Handle {
             has_been_closed: false.into(),
             drafts_reader: OnceLock::new(),
             is_lost: false.into(),
-            could_write: false,
+            has_lost_stores: false.into(),
         }
     }
 

@@ -273,7 +273,6 @@ impl Volume {
         if writer.draft.bytes.is_empty() {
             self.note_rewritten(handle.node);
         }
-        self.record_unchanged(&handle, writer, caller);
         Ok(self.writer_flags(number, caller))
     }
 

@@ -176,7 +176,6 @@ impl Volume {
                 let cause = "it is short, as if its program had been killed";
                 self.workstation.with_drive(|drive, now| drive.doubt_close(now, writer.id, cause));
             }
-            writer.draft.unchanged.lock().remove(&number.0);
             self.withdraw(&handle, writer).await;
             self.check_open_journals(handle.node);
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();

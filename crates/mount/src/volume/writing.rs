@@ -30,7 +30,10 @@ impl Volume {
         offset: Option<u64>,
         len: u64,
     ) -> Result<Ready> {
-        let handle = self.handle_to_change(handle)?;
+        if sender.is_none() {
+            self.tell_if_stores_are_lost(handle);
+        }
+        let handle = self.handle(handle)?;
         let writer @ Writer { draft, .. } = handle.writer()?;
         let room = self.workstation.room_for(&draft.bytes, len);
         let Some(sender) = sender else {

@@ -127,7 +127,6 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
     a.sync();
     assert_eq!(holder.read_at(reader, 0, 2).unwrap(), b"v1");
     holder.unlock(reader).unwrap();
-    assert_eq!(errno(holder.write(writer, "more")), libc::EIO);
     assert_eq!(errno(holder.close(writer)), libc::EIO);
     wait_until("the next has the lock", || next.try_lock(nexts).is_ok());
     assert!(!is_free(&b, "p/log"));
@@ -137,32 +136,19 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
 }
 
 #[test]
-fn a_handle_that_could_write_and_has_not_goes_on_reading() {
+fn stores_through_a_mapping_that_a_crash_has_lost_are_told_of() {
     let (studio, a, b) = Studio::pair();
-    let names = ["p/read", "p/late", "p/written", "p/tried"];
-    share(&b, &a, names);
-    share(&b, &a, ["p/mapped"]);
-    let mut program = studio.program();
-    let [read, late, written, tried] =
-        names.map(|it| program.open(a.path(it), libc::O_RDWR).unwrap());
-    program.write(written, "x").unwrap();
-    restart(&studio, &a);
-    program.write(late, "x").unwrap();
-    let mapped = File::options().read(true).write(true).open(a.path("p/mapped")).unwrap();
-    let mapping = Mapping::writable(&mapped, 2);
-    drop(mapped);
+    share(&b, &a, ["p/plate"]);
+    let file = File::options().read(true).write(true).open(a.path("p/plate")).unwrap();
+    let mut mapping = Mapping::writable(&file, 2);
+    drop(file);
+    // Linux may drop a page that is not locked, and the store would then give SIGBUS.
+    mapping.lock();
     crash(&studio, &a);
-
-    // Its stores would be lost unheard. A call gets EFAULT where a program gets SIGBUS.
-    assert_eq!(errno(fs::write(studio.scratch().join("copy"), mapping.bytes())), libc::EFAULT);
+    mapping.store(0, b"v2");
     drop(mapping);
-    assert_eq!(errno(program.write(tried, "x")), libc::EIO);
-    b.write("p/read", "v2");
-    sync(&b, &a);
-    restart(&studio, &a);
-    assert_eq!(program.read_at(read, 0, 2).unwrap(), b"v1");
-    program.close(read).unwrap();
-    assert_eq!([late, written, tried].map(|it| errno(program.close(it))), [libc::EIO; 3]);
+    wait_until("its user is told", || a.status()["notices"].to_string().contains("mapping"));
+    assert_eq!(a.text("p/plate"), "v1");
 }
 
 #[test]

@@ -38,6 +38,12 @@ impl Mapping {
         pages.iter().all(|page| page & 1 == 1)
     }
 
+    /// Loads its pages, and keeps them in memory.
+    pub fn lock(&self) {
+        // SAFETY: the range is mapped.
+        assert_eq!(unsafe { libc::mlock(self.start.as_ptr(), self.length) }, 0);
+    }
+
     pub fn store(&mut self, offset: usize, bytes: &[u8]) {
         // SAFETY: as above, and `&mut self` rules out any other view of it in this process.
         let all =
