@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_format::MachineId;
 use rushes_ledger::{
     Change, ConflictReason, FileId, Name, NameKey, OpId, Operation, Place, SaveKind, Verdict,
+    VersionKind,
 };
 
 use super::names::{Step, Turn};
@@ -120,8 +121,11 @@ impl Salvage {
         let missing = owed.clone();
         for file in files {
             let Some(name) = recovered_name(&file.path) else { continue };
-            // Two lost folders can merge, and each one's saves have an order of their own.
-            let mut last_of = BTreeMap::<FileId, usize>::new();
+            // Two lost folders can merge. If their files then meet, each has an order of its own.
+            let met = VersionKind::Side(ConflictReason::BothCreated);
+            let is_merged = file.history.iter().any(|(it, _)| it.kind == met);
+            let origin = |it: &Save| is_merged.then_some(it.folder);
+            let mut last_of = BTreeMap::<Option<FileId>, usize>::new();
             for (version, bytes) in file.history.iter().filter(|(_, bytes)| bytes.is_some()) {
                 let machine = version.author.machine;
                 let is_here = |it: &Save| it.machine == machine && it.name == name;
@@ -129,9 +133,9 @@ impl Salvage {
                 let place = owed.iter().position(|it| is_here(it) && it.bytes == *bytes);
                 let place = place.or_else(|| owed.iter().position(is_it));
                 let next = missing.iter().enumerate().find(|(at, it)| {
-                    is_it(it) && last_of.get(&it.folder).is_none_or(|last| last < at)
+                    is_it(it) && last_of.get(&origin(it)).is_none_or(|last| last < at)
                 });
-                last_of.extend(next.map(|(at, it)| (it.folder, at)));
+                last_of.extend(next.map(|(at, it)| (origin(it), at)));
                 require!(
                     !survivors.contains(&machine) || place.is_some() && next.is_some(),
                     "{} has {bytes:?} twice, out of order, or though it was never lost",
