@@ -275,7 +275,7 @@ def check_calls(calls: list[Call]) -> Iterator[str]:
     crashes = [it for it in calls if it.what == "crash"]
     opens = [it for it in calls if it.what == "lock"]
     for call in calls:
-        # A holder's file has been open to write since before its wait. The lock itself must not fail.
+        # A holder opened its file to write before it waited. The lock itself must not fail.
         around = (it for it in opens if it.who == call.who and overlap(it, call))
         span = next(around, call) if call.what == "hold" else call
         crashed = any(overlap(span, it) for it in crashes)

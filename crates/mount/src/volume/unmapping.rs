@@ -14,6 +14,8 @@ use crate::jobs::children_of;
 
 /// Nothing marks the last write-back. One that comes later than this makes a further version.
 const MAX_GAP: Duration = Duration::from_millis(500);
+/// A look at a process can wait for a thread that is waiting for this very write-back.
+const MAX_WAIT_FOR_LOOK: Duration = Duration::from_secs(10);
 
 impl Volume {
     /// Whether a write-back through it must go by [`Self::save_if_unmapped`].
@@ -35,8 +37,7 @@ impl Volume {
         let Some(writer) = &handle.writer else { return };
         writer.written_back.notify_waiters();
         let is_last = async {
-            // The look can wait for a thread that is waiting for this answer.
-            let has_gone = timeout(MAX_GAP, self.has_mapping_gone(&handle, writer)).await;
+            let has_gone = timeout(MAX_WAIT_FOR_LOOK, self.has_mapping_gone(&handle, writer)).await;
             if has_gone == Ok(true) {
                 sleep(MAX_GAP).await;
             }

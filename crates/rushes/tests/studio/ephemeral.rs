@@ -47,17 +47,19 @@ fn w120_so_does_what_it_has_stored_through_a_mapping_after_the_close() {
     let (studio, desk, node) = desk_and_node();
     share(&desk, &node, ["p/cache"]);
     // A program of its own, as a child that this process was starting would share the mapping.
+    // It stores little and unmaps at once, so that Linux has no cause to write back any sooner.
     let store = "import ctypes, os
 libc, file = ctypes.CDLL(None), os.open('p/cache', os.O_RDWR)
 libc.mmap.restype = ctypes.c_void_p
-os.read(file, 2), os.ftruncate(file, 3 << 20)
-mapped = libc.mmap(None, ctypes.c_size_t(3 << 20), 3, 1, file, ctypes.c_long(0))
+os.read(file, 2), os.ftruncate(file, 8192)
+mapped = libc.mmap(None, ctypes.c_size_t(8192), 3, 1, file, ctypes.c_long(0))
 os.close(file)
-ctypes.memset(mapped, 7, 3 << 20)";
+unmap, whole = libc.munmap, (ctypes.c_void_p(mapped), ctypes.c_size_t(8192))
+ctypes.memset(mapped, 7, 8192), unmap(*whole)";
     succeed(std::process::Command::new("python3").args(["-c", store]).current_dir(&node.mount));
     studio.kill(&[&node.name]).unwrap();
     desk.sync();
-    assert!(desk.read("p/cache") == vec![7; 3 << 20]);
+    assert!(desk.read("p/cache") == vec![7; 8192]);
 }
 
 #[test]
