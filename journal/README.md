@@ -23,6 +23,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [One kernel inode for each open version](one-inode-per-version.md)
 - [Kernels that cannot expire a name](old-kernels.md)
 - [The whole morning](the-whole-morning.md)
+- [The morning, finished](the-morning-finished.md), and [its machines](the-morning-machines.md)
 - [What a studio spends on machines that come and go](upkeep.md)
 - [Passthrough](passthrough.md)
 - [Reading ahead of small frames, and a larger window](small-frames.md)

@@ -157,3 +157,5 @@ One reader of noise from S3 at 10 Gbit/s, and [the store's cost](cost-of-the-sto
 ## Left for separate machines
 
 Whether the morning's uplink now stays full, and what its longest gap is. `RUSHES_LOG=rushes_store::uplink=trace` gives the slack at each delivery. If it stays at 35 ms while the link is short of full, the noise is more than this allows for.
+
+[It was 95% full](the-morning-finished.md), and the longest gap was 2.6 s.

@@ -224,7 +224,7 @@ for the figures that need them.
 
 `lab fleet` has a room read one sequence of any length, while the studio's other workstations save, leave and return.
 [Set up](../docs/setup.md) a hub and two stores, and a project `morning-1` with the folders `reel` and `saves`.
-Use a private network, since this bucket checks no keys. Keep what each command prints.
+Use a private network, since this bucket checks no keys. Keep what each command prints. [`scripts/morning`](the-morning-finished.md#repeating-it) does all of this.
 
 ```sh
 rushes lab fleet disk /srv/part --listen 0.0.0.0:7710                        # on each of the bucket's machines

@@ -3,6 +3,8 @@
 The main job had never run at its real size: 80 readers of one cold 200 GB sequence, in a studio of 1,100 with full caches,
 while 5% leave each minute and others save. [The largest crowd](eighty-machines.md) read 2 GiB.
 
+This page has the first runs. [Later ones finished](the-morning-finished.md), and their figures and reckonings replace these.
+
 ## The question that needs separate machines
 
 On one machine of 32 cores, 80 readers among 333 under churn took 0.64 to 2.63 floors, with every core busy. At 1 Gbit/s the room
@@ -162,3 +164,5 @@ The store's window has since been [taught to tell noise from a queue](a-noisy-up
 The first run raised a fourth. On a noisy machine the store resent 1 to 2% of its bytes with the link a third empty, and each resending cut its slack.
 **Are those packets lost at all, and what does the store gain by not believing them?** The lab's freezes stop a process and not its kernel, so they cause no resending.
 The least that answers it is one store that feeds two small offices at once, each by another rule, so that both meet the same noise.
+
+[The morning, finished](the-morning-finished.md) has the answers to all four.
