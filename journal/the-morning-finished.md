@@ -47,7 +47,7 @@ The slowest repairs, saves and scrubs were not traced. Two of the 3,839 sampled 
 The median reader had 229 MiB after 5,000 frames, 259 after 20,000 and 259 at the end. The most that one grew was 1.32 times, and the most that one had was 320 MiB.
 
 In the stretch the other store was sending 85 MB/s in the first two seconds after the cut, and 120 after that. Another replica led within two seconds or so.
-**The old leader went on reporting `rushes_hub_is_leader 1`** for the remaining 280 s. By its text, the alert for a hub without a leader would stay silent if that replica were the only one left. This is not mended.
+**The old leader went on reporting `rushes_hub_is_leader 1`** for the remaining 280 s. By its text, the alert for a hub without a leader would stay silent if that replica were the only one left. Each replica now also samples whether a majority still answers it, and a test shows the gauge fall.
 
 ## Each miss
 

@@ -184,6 +184,8 @@ async fn hand_over_when_unfit(shared: &Shared) -> ! {
         sleep(SAMPLE_INTERVAL).await;
         // On a stalled disk Raft cannot record its successor, and goes on calling itself the leader.
         let leads = raft.is_leader() && shared.hears_leader();
+        // Raft announces no change when its leader loses the majority.
+        metrics::gauge!("rushes_hub_is_leader").set(u8::from(leads));
         let Some((cause, successors)) = reason_to_hand_over(shared, leads) else { continue };
         // Only afterwards: the log may be on the same disk.
         if membership::hand_over(shared, raft, successors.into_iter()).await {

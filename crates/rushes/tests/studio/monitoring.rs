@@ -98,3 +98,18 @@ fn n3_a_name_cannot_reorder_a_line_of_the_log() {
     wait_until("its author is told", || log().contains("had not read it"));
     assert!(log().contains(r"cut\u202evom"), "{}", log());
 }
+
+#[test]
+fn a_leader_that_has_lost_its_majority_stops_reporting_that_it_leads() {
+    let studio = Studio::up(&Spec { hubs: 3, node_metrics: true, ..Studio::spec(&[("soho", 1)]) });
+    let hubs = ["hub-1", "hub-2", "hub-3"];
+    let leads = |hub: &str| studio.metric(hub, "rushes_hub_is_leader").is_ok_and(|it| it == 1.0);
+    let leader = studio.leader().unwrap();
+    let others = Vec::from_iter(hubs.into_iter().filter(|it| *it != leader));
+    studio.kill(&others).unwrap();
+    wait_until("the last replica reports no leader", || {
+        studio.metric(&leader, "rushes_hub_is_leader").unwrap() == 0.0
+    });
+    studio.start(&others).unwrap();
+    wait_until("one replica leads again", || hubs.into_iter().filter(|it| leads(it)).count() == 1);
+}
