@@ -149,6 +149,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Fuzzing](fuzzing.md)
 - [An independent check of the promises](independent-check.md)
 - [The promises, checked from outside](promise-check.md)
+- [The promises, checked before release 1](final-check.md)
 - [Testing that released data still opens](released-data.md)
 - [Making the tests quick, and a good commit pass them](reliable-ci.md)
 
