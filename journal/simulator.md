@@ -674,3 +674,49 @@ Rendering frames again after their deletion was said to give conflicts. It gave 
 Its other three untraced seeds fail on both.
 
 [A checker that began with no excuses](a-checker-with-no-excuses.md) goes on from here.
+
+## A stuck queue, and 294,250 more
+
+**`editing` 7100509 was the drive's.** The hub lost history twice. After the first loss a folder was made again and merged with a colleague's. A folder inside it was then made again
+under the parent's old id, which the hub knew only until the second loss. The drive would not make that id again, as it had merged, so both changes were sent for ever.
+The parent's id now follows the merge (`o182_*`).
+
+**`editing` 630 was the simulator's.** A program read a file and renamed it to its backup, the hub lost that rename, and the program saved without loading what was back. H41 and `u20_*` demand
+that conflict, but the checker knew the rule only for a name that had been found empty. It judges the same saves as before, and for these it now requires the conflict.
+With the drive's guard taken out, the seed fails again, as a silent replacement.
+
+Fresh seeds then ran in rounds of 5,000: 2,500 of `calls`, 875 each of `editing` and `crowded`, 675 of `recording`, 50 of `collecting` and 25 of `office`.
+Every scenario began a round at the same seed, from 1,000,000,000 to 1,000,580,000 in steps of 10,000. The last round stopped after `crowded`.
+
+| Build | Rounds from | Seeds | Failed |
+|---|---|---|---|
+| 970b66c2 | 1,000,000,000 | 23,375 | 2 |
+| That, with the first two fixes of the drive | 1,000,040,000 | 15,000 | 1 |
+| That, with all the changes up to 083fcafb that this section describes | 1,000,070,000 | 59,125 | 2 |
+| 5bd3532b | 1,000,190,000 | 41,750 | 1 |
+| d9aaff37, before its last rebase | 1,000,270,000 | 90,000 | 2 |
+| **43ec88b8** | 1,000,450,000 | 65,000 | 0 |
+
+So 200,000 on one commit was not reached. No failure lost a save's content. All eight were run again at 43ec88b8, where the last four below still fail.
+
+| Seed | Fault of | Cause, and the fix |
+|---|---|---|
+| `calls` 1000000528 | Drive | A program loaded `f.new`, renamed `f.a` over it and refilled `f.a`. The name recalled `f.a`, so the file passed for a backup, and the program's deletion of a colleague's later version was only told. A file that it had loaded at a lasting name is now no such backup |
+| `calls` 1000020989 | Drive | A program whose user had missed a version rewrote the file, and read its own bytes back after another save had hidden that version. This first read gave it the version as a base, which it later replaced with only a notice. It now starts as far behind as its user |
+| `calls` 1000051074 | Checker | It took a conflict's side at `f.tmp` for a backup, and so judged the side's loss only when the last real backup was replaced. It now judges it when the side is dropped |
+| `editing` 1000250385 | Checker | Two lost folders merged, and the recovered saves of a file in each met in one conflict. It asked for one order among both files. Each folder now has its own, in a file with such a conflict only |
+| `calls` 1000111606 | Checker, **left** | A colleague's `f.tmp` was renamed away. An unsent file then came and went at that name, and a program that had only peeked at the unsent one created `f.tmp` anew. The checker never saw the unsent file, and takes that for the second step of a save |
+| `crowded` 1000140579 | Checker, **left** | A publisher replaced a version to which another user of its workstation had appended, after loading it. That user got an ordinary notice, and the first author a quiet one. The guard's checker accepts only ordinary ones |
+| `crowded` 1000340307 | Probably the checker, **left** | An empty file was missing for 41 ms of a save. A neighbour had been closed just before, and its release seems to have come after the rename, which makes the empty file its marker. The trace does not show releases |
+| `crowded` 1000360394 | Drive, **left** | The needless conflict of [O132](bugs/O132-two-needless-conflicts.md), after a lock's holder was killed in a slow save |
+
+The three checkers that were left could only be mended by allowing more. Each fix of the drive has a test that failed before it; those for fresh seeds are in `traced.rs`.
+
+`editing` 880009604, the needless conflict that [O180](bugs/O180-failing-seeds.md) left open, still fails. Its program had read both `A/x` and `b/x` before a colleague deleted `A` and gave `b` that name.
+By its trace it meets the rule in `Memory::inherit` that such a program may hold the older file, which is the safe guess.
+
+**Wrong guesses.** In 1000020989 the simulator first seemed to have lost an append's bytes, but the write was a rewrite. The first change for 1000250385 gave each folder its own order in every
+recovered file. A reviewer saw that this was weaker than the seed needed, and 8f4916d1 narrowed it.
+
+**The checkers' changes.** Five planted bugs failed the same numbers of the first 50 seeds at 970b66c2 and with the changes for 630 and 1000051074: 19, 6, 48, 23 and 27.
+Recovering saves in reverse order failed all three seeds that it was tried on, with the first change for 1000250385.
