@@ -173,6 +173,7 @@ The testers and reviewers in these pages are language models that had not writte
 - [Testing the takeover of a mount](testing-takeover.md)
 - [Testing the cut office and pipelines](testing-office-and-pipelines.md)
 - [A review of changed tests](third-review.md)
+- [A fourth review of changes to tests and to the product](fourth-review.md)
 
 ## Earlier releases
 
