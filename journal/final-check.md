@@ -67,6 +67,13 @@ Two checks were mended, in a copy of that checker. The repository's audit has ne
 - **P178** added up every version. `usage` now counts once what a restore or a resolve brings back, so the check does too, and still wants the exact sum.
   My first form took a restore that shared a batch with a side for a conflict's doing. It now asks the audit log.
 
+A reviewer read those changes afterwards, and found two of them weaker than they need be. They were not tightened, so the runs above could have missed these:
+
+- P108's lines are not matched one to one. An unlogged deletion passes if its machine logged another deletion or rename of that path before the conflict.
+- Any restart, even a refused one, excuses the end of `rushes changes`, which is not required to exit with an error. That watcher's last checks are then skipped.
+
+P178 is as strict as before.
+
 ## The bugs' scripts
 
 At 43ec88b8, 17 of the 18 scripts of the latest bugs pass, and 349 of the 352 of earlier ones. H115 is above.
