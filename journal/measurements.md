@@ -1,5 +1,80 @@
 # Measurements
 
+## 43ec88b8 against 990f25c7
+
+Three virtual machines were used, each with 32 AMD EPYC cores and nothing else running. Memory was touched first, and one crowd was run and not counted. The builds then took turns.
+[The manual](../docs/performance.md) lists the runs. A row with two runs lost its third to a limit on time, and no finished run was left out.
+
+| Machine | The newer build | Seconds that its processors waited for the host: `990f25c7` | The newer build |
+|---|---|---|---|
+| First | `7faab810` | 174, 19, 1 | 58, 95, 6 |
+| Second | `5bd3532b`, with a switch for each change | 5, 6, 0 | 14, 3, **868** |
+| Third | `43ec88b8` | 117, 33, 346 | 88, 24, **976** |
+
+**The last commit never had a quiet host.** Its rooms were slower than [those of `7010cf66`](earlier-figures.md#7010cf66-against-990f25c7), and so were the release's. The two were not run in turn, so a small loss is not ruled out.
+The release had no run under a host as busy as the two bold ones, so we do not know which build suffers more there.
+
+```sh
+export TMPDIR=/dev/shm
+crowd="rushes lab bench crowd --rtt 20ms --tmpfs --uplink 10gbit --lan 25gbit"
+$crowd --case frames --size 4GiB --readers 4 --pictures STILLS            # on any cores
+$crowd --case frames --size 4GiB --readers 4 --own-cores                  # noise
+$crowd --case frames --size 4GiB --readers 1 --bucket-latency 0ms         # from MinIO
+$crowd --case frames+churn+restart --readers 4 --4k-frames 96 --fps 24 --pictures STILLS
+ways=reads,copy,aio,direct,mapping,mapping:8,rows,sendfile,reads:16
+rushes lab bench desk --cores 8 --case $ways --pictures STILLS            # also --movie --frames 32, on noise
+rushes lab bench desk --cores 4 --case reads --frames 5000 --frame-size 300KB
+rushes lab bench turns --bucket-latency 50ms --turns 10
+rushes lab bench reconnect
+rushes lab bench churn --for 60s
+scripts/checks/launch.py rushes rez-3.4.0-py3-none-any.whl
+scripts/compare desk --frames 60
+scripts/compare --readers 4 --rivals varnish --size-mib 2048 --uplink 10gbit --lan 25gbit
+unset TMPDIR
+python3 scripts/rivals/small_files.py rushes BINARY --rushes BINARY       # also moosefs and seaweedfs
+scripts/checks/importing.py time rushes --files 2000
+```
+
+Small files and the import, the rez launch, and the turns ran side by side, on 16, 8 and 8 cores. The release ran `reconnect`, the launch and the import in its own lab, and all else in the newer one.
+
+- **`tar` and rsync gained nothing.** The one change for them was taken out again, since it broke a promise. In the quietest pair they were slower: 7.2 and 9.9 s, against 6.2 and 7.8.
+  MooseFS 3.0.117 took 4.8, 4.8 and 5.6 s for `tar`, and 6.5, 7.4 and 7.7 for rsync. SeaweedFS 4.18 took 10.2, 10.5 and 9.4, and 19.2, 22.1 and 21.2.
+- **The rez launch** took 1.3 to 1.6 s on an ordinary mount, and 2.6 to 3.1 s with `all`. We had blamed a busy machine for the miss. An idle one has the same ratio.
+- **Reconnecting** ran once with each build, on different machines, and no outcome differed from the oracle's. The whole benchmark took 218 s, against 147. Two runs of `7faab810` were stopped at 170 s, with no figure. The cause was not traced.
+- **Churn** had 45 departures, no wrong read and no lost save with either build. The longest read within the office took 95 ms, against 102.
+- **Varnish's** readers now download to a disk in memory, so its times do not compare with earlier ones. That room had no added round trip.
+
+| Over plain reads, in two runs of `7faab810` | AIO | As `cp` | `O_DIRECT` | A mapping | By eight threads | Rows | `sendfile` | Sixteen threads |
+|---|---|---|---|---|---|---|---|---|
+| Frames, at 3.46 and 3.70 GB/s | 0.87, 0.85 | 0.96, 0.84 | 0.94, 0.84 | 0.95, 0.84 | 0.97, 0.89 | 0.83, 0.79 | 0.90, 0.77 | 0.88, 0.82 |
+| A movie, at 1.74 and 1.91 | 1.01, 0.96 | 0.70, 0.60 | 1.02, 0.94 | 0.49, 0.49 | 0.68, 0.61 | 0.17, 0.14 | 0.67, 0.61 | 1.11, 0.92 |
+
+### What each change gains by itself
+
+One throw-away build of `5bd3532b` could leave each change out. The room's third runs met the busy host, and say nothing. The small frames were 3,000, with a cache of 128 MiB.
+
+| Change | Measured by | Left out | All in | `990f25c7` | Gain |
+|---|---|---|---|---|---|
+| Priming in rounds, `d491d099` | One cold reader, floors | 0.593, 0.596, 0.596 | 0.530, 0.535, 0.530 | 0.87, 1.06, 0.89 | **0.06 floors,** for 24 MB of padding |
+| The receipt in the PUT's answer, `618a4378` | A save over S3, ms | 217, 224, 218 | 114, 116, 113 | 331, 324, 323, on the first machine | **105 ms** |
+| The check beside the PUT | The same | 166, 169, 164 | | | **52 ms** |
+| Serving a new file from memory | The same | 165, 169, 162 | | | **51 ms** |
+| The larger window, `11697981` | Four readers, floors | 0.78, 0.86, 4.79 | 0.81, 0.93, 1.98 | 1.16, 1.33, 0.95 | None |
+| | Their peak, MiB | 211, 204, 128 | 245, 236, 186 | 155, 155, 160 | **It costs 31 to 34 MiB** |
+| Serving a tmpfs with no hand-over, `31ab1fa4` | Four readers, floors | 0.85, 0.96, 2.03 | 0.81, 0.93, 1.98 | | 0.03, within the noise |
+| Reports that wait, `02bc1759` | The same | 0.79, 0.91, 1.98 | | | None |
+| Small frames read direct, `43bcb6d4` | Frames a second | 1,570, 1,570, 1,800 | 1,650, 1,380, 1,680 | 1,080, 970, 1,100 | None |
+| A slab kept open, `c33ac1aa` | The same | 1,620, 1,520, 1,830 | | | None |
+
+So four changes show no gain. The larger window should be the first to go, since it is about a third of the rise in a reader's memory, unless its worst run shows a use on a starved machine.
+
+These have a figure of their own elsewhere: [passthrough](passthrough.md#what-it-gains), [256-bit AES](cost-of-a-block.md#what-was-changed), [the decoder](decoder-roofline.md#each-change), [read-ahead of small frames](small-frames.md#each-change),
+[the room's four changes](what-a-room-waits-for.md#what-each-change-gains), [the order of `cp -r`](inode-order.md#what-it-gains), [`O_DIRECT`](ways-of-reading.md#what-each-gains), [the uplink's slack](a-noisy-uplink.md#the-labs-figures),
+[the farm's lease](waiting-for-the-hub.md#a-lease-in-place-of-a-question-for-each-name) and [naming imports together](catching-up.md#small-files).
+
+**Not timed alone:** renewing receipts (`0f2240ab`), the hub's three changes (`d0917b9e`), the four against floods (`6acc5e40`), the three for late frames (`9490fa41`), reading past a hole (`0ffb3da9`),
+standing in after 200 ms (`28e88f25`), probing a late peer (`c71fb590`), and the import's three smaller changes.
+
 ## `b4bd2a3` against `8cbe9d0`
 
 Both were built on one fresh, idle 32-core virtual machine, and 64 GiB of its memory was touched. They then took turns, in three pairs of batches of 3 to 5 minutes.
