@@ -41,7 +41,7 @@ Small files and the import, the rez launch, and the turns ran side by side, on 1
   MooseFS 3.0.117 took 4.8, 4.8 and 5.6 s for `tar`, and 6.5, 7.4 and 7.7 for rsync. SeaweedFS 4.18 took 10.2, 10.5 and 9.4, and 19.2, 22.1 and 21.2.
 - **The rez launch** took 1.3 to 1.6 s on an ordinary mount, and 2.6 to 3.1 s with `all`. We had blamed a busy machine for the miss. An idle one has the same ratio.
 - **Reconnecting** ran once with each build, on different machines, and no outcome differed from the oracle's. The whole benchmark took 218 s, against 147. Two runs of `7faab810` were stopped at 170 s, with no figure. The cause was not traced.
-- **Churn** had 45 departures, no wrong read and no lost save with either build. The longest read within the office took 95 ms, against 102.
+- **Churn** had 45 departures, no wrong read and no lost save with either build. The longest cold read took 239 ms, against 168, where the goal is 1,000.
 - **Varnish's** readers now download to a disk in memory, so its times do not compare with earlier ones. That room had no added round trip.
 
 | Over plain reads, in two runs of `7faab810` | AIO | As `cp` | `O_DIRECT` | A mapping | By eight threads | Rows | `sendfile` | Sixteen threads |
