@@ -22,3 +22,12 @@ The openers' queue also kept the blocks that a program had passed, without any b
 **Not chosen.** A shorter queue for the disk would drop the office's copies sooner. Less room for partly read blocks at all times would make forty streams of short reads open each block eight times.
 
 **Test.** `d117_*` in `reader/src/budget.rs`. The studio test is unchanged.
+
+## A second time
+
+The same test failed in a whole run of c27e0e80, with 259 MiB. 3d530a3f had let a block that lies across the end of a window stay in memory, so that a stream could hold up to twice its share.
+That is one block for a fast stream, but it doubles the budget of hundreds of small ones. Now only a stream whose share holds eight blocks may do it.
+
+With the cache's disk frozen for three seconds, and the two forms in turn, the peak was 203 to 215 MiB in eight runs before, and 193 to 201 in eight after.
+Beside the whole suite and eleven other runs of itself, the old form took 197 to 246. The new one was not measured under that load, and nothing repeated the 259, so there may be a further cause.
+A first comparison beside busy disks was spoilt, as its runs overlapped. The speed of a room was not timed again. The studio test is unchanged.
