@@ -34,7 +34,7 @@ const MIN_COMPRESSED_BYTES: usize = 4 << 10;
 pub struct HubProtocol;
 
 impl Protocol for HubProtocol {
-    const NAME: &'static str = "rushes-hub/6";
+    const NAME: &'static str = "rushes-hub/7";
     const IS_PER_RELEASE: bool = true;
     const MAX_HEAD_BYTES: usize = 8 << 20;
     const MAX_PAYLOAD_BYTES: usize = MAX_REPLY_BYTES;

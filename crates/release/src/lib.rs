@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The number is read from these bytes, so that a test can make a second release of a copy.
-static MARK: [u8; 24] = *b"This is Rushes release 1";
+static MARK: [u8; 24] = *b"This is Rushes release 2";
 const BUILD: u32 = 0;
 
 /// It has a folder for each release, with the program in it.

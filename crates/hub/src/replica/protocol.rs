@@ -21,7 +21,7 @@ pub struct ReplicaProtocol;
 
 impl rushes_wire::Protocol for ReplicaProtocol {
     /// Raise it with [`rushes_ledger::Rules`]: a replica that judged by older ones would drift.
-    const NAME: &'static str = "rushes-replica/7";
+    const NAME: &'static str = "rushes-replica/8";
     const MAX_PAYLOAD_BYTES: usize = state::MAX_CHUNK_BYTES;
     /// The largest append, twice over for its framing.
     const MAX_HEAD_BYTES: usize =

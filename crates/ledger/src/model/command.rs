@@ -22,10 +22,11 @@ pub enum Rules {
     Sixth,
     Seventh,
     Eighth,
+    Ninth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Eighth;
+    pub const LATEST: Self = Self::Ninth;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

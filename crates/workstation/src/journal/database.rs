@@ -15,8 +15,9 @@ use super::seal;
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
 /// Version 4 adds fields to those rows, the seal, and a mark in unused logs. Version 5 has rows
 /// and operations of the sixth edition, parts of which an earlier release would drop. Version 6
-/// likewise has those of the seventh, and standbys, and version 7 those of the eighth.
-pub(super) const FORMAT_VERSION: u32 = 7;
+/// likewise has those of the seventh, and standbys, version 7 those of the eighth, and version 8
+/// those of the ninth.
+pub(super) const FORMAT_VERSION: u32 = 8;
 
 /// SQLite takes no row of 1 GB.
 pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;
