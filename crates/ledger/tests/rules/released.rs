@@ -4,7 +4,8 @@
 //! edition, with the [`digest`] of each result. `fourth-logs.zst` holds such logs, with enrolment and
 //! access too, and every row that 87b3e4c made of them. `fifth-logs.zst` holds the logs of 01544c6b's
 //! own tests of the rules and of some simulator seeds, with every row. `sixth-logs.zst` holds those of
-//! e083d0a1, and `seventh-logs.zst` those of 990f25c7. Never regenerate any.
+//! e083d0a1, `seventh-logs.zst` those of 990f25c7, and `eighth-logs.zst` those of 85c44137. Never
+//! regenerate any.
 
 use std::collections::BTreeSet;
 
@@ -185,6 +186,11 @@ fn the_sixth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
 #[test]
 fn the_seventh_edition_leaves_the_rows_that_it_left_when_it_was_released() {
     assert_replays(Rules::Seventh, &unpacked(include_bytes!("seventh-logs.zst")));
+}
+
+#[test]
+fn the_eighth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    assert_replays(Rules::Eighth, &unpacked(include_bytes!("eighth-logs.zst")));
 }
 
 #[test]

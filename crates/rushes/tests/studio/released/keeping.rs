@@ -14,6 +14,7 @@ const TAKE_BYTES: usize = 3_000_000;
 for_each_release!({
     of_e083d0a1: "e083d0a1-keeping.tar.xz",
     of_990f25c7: "990f25c7-keeping.tar.xz",
+    of_85c44137: "85c44137-keeping.tar.xz",
 } [
     a_released_snapshot_retention_purge_hold_and_freed_draft_all_go_on,
     so_they_do_when_the_hub_is_restored_from_the_released_log,

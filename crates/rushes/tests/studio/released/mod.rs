@@ -40,6 +40,7 @@ for_each_release!({
     of_01544c6b: "01544c6b.tar.xz",
     of_e083d0a1: "e083d0a1.tar.xz",
     of_990f25c7: "990f25c7.tar.xz",
+    of_85c44137: "85c44137.tar.xz",
 } [
     a_released_hub_and_store_open_whole_and_take_the_released_queues,
     a_released_workstation_opens_whole_with_no_network,
@@ -52,16 +53,20 @@ for_each_release!({
     staged_by_01544c6b: "01544c6b.tar.xz",
     staged_by_e083d0a1: "e083d0a1.tar.xz",
     staged_by_990f25c7: "990f25c7.tar.xz",
+    staged_by_85c44137: "85c44137.tar.xz",
 } [an_author_archives_its_render_in_the_released_cuts_when_every_block_is_lost]);
 for_each_release!({
     logged_by_e083d0a1: "e083d0a1.tar.xz",
     logged_by_990f25c7: "990f25c7.tar.xz",
+    logged_by_85c44137: "85c44137.tar.xz",
 } [a_released_part_sent_upload_and_unrecorded_change_reach_the_bucket]);
 
 /// Whether its hub knows where each data folder ran. Unpacked anywhere else, one that holds a
 /// reservation is then kept out until that is broken.
 fn has_homes(archive: &str) -> bool {
-    ["01544c6b", "e083d0a1", "990f25c7"].iter().any(|release| archive.starts_with(release))
+    ["01544c6b", "e083d0a1", "990f25c7", "85c44137"]
+        .iter()
+        .any(|release| archive.starts_with(release))
 }
 
 fn released_studio(archive: &str) -> Studio {

@@ -38,7 +38,10 @@ for_each_release!({
     released_recent_saves_are_recovered_for_a_hub_that_is_restored_without_them,
 ]);
 // A hub that is restored from this release's bucket has every save, so there is none to recover.
-for_each_release!({ of_990f25c7: "990f25c7-saves.tar.xz" } [
+for_each_release!({
+    of_990f25c7: "990f25c7-saves.tar.xz",
+    of_85c44137: "85c44137-saves.tar.xz",
+} [
     released_queues_show_every_save_with_no_network,
     released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got,
 ]);
