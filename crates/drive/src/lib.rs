@@ -34,7 +34,7 @@ mod unsent;
 mod view;
 
 pub use api::*;
-pub use calls::awaiting::Delivery;
+pub use calls::awaiting::{Delivery, Subject};
 pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What};

@@ -136,7 +136,12 @@ impl Requests {
         let lock_waits = self.lock_waits.clone();
         let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
         self.run(request, async move |volume| {
-            let result = volume.set_lock(sender, lock, interrupted).await;
+            let setting = volume.set_lock(sender, lock, interrupted);
+            // Any other kind may end an exclusive lock, and so save what was written under that.
+            let result = match lock.kind {
+                LockType::Write => setting.await,
+                _ => volume.confirmed(sender, setting).await,
+            };
             lock_waits.lock().remove(&id);
             answer!(reply, result);
         });
@@ -259,7 +264,12 @@ impl Filesystem for Requests {
         }
         let sender = sender(request);
         self.change(request, async move |volume| {
-            let result = volume.set_attributes(sender, inode, handle, changes).await;
+            let result = volume.set_attributes(sender, inode, handle, changes);
+            let result = volume.confirmed(sender, result).await;
+            if result.is_err() {
+                // The change may stay queued.
+                volume.kernel().drop_attributes(inode);
+            }
             let result = volume.explained((inode, None), result);
             let result = result.map(|it| volume.lend_ownership(sender, inode, it));
             answer!(reply, result, (attributes, time) => reply.attr(&time, &attributes));
@@ -302,11 +312,8 @@ impl Filesystem for Requests {
         }
         let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
         self.change(request, async move |volume| {
-            let made =
-                volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
-            answer!(reply, volume.explained((folder, Some((&name, sender))), made), (entry, handle, _) => {
-                send_entry(reply, volume.close(sender, handle).await.map(|()| entry));
-            });
+            let made = volume.make_empty_file(sender, folder, &name, mode).await;
+            send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
 
@@ -326,7 +333,8 @@ impl Filesystem for Requests {
         }
         let (sender, name, mode) = (sender(request), meant_name(request, name), mode.bits().into());
         self.change(request, async move |volume| {
-            let made = volume.make_folder(sender, folder, &name, mode).await;
+            let made = volume.confirmed(sender, volume.make_folder(sender, folder, &name, mode));
+            let made = async { volume.enter_made(sender, made.await?).await }.await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
@@ -344,7 +352,9 @@ impl Filesystem for Requests {
         let (sender, name, target) =
             (sender(request), meant_name(request, name), target.as_os_str().to_owned());
         self.change(request, async move |volume| {
-            let made = volume.symlink(sender, folder, &name, target.as_bytes()).await;
+            let made = volume.symlink(sender, folder, &name, target.as_bytes());
+            let made = volume.confirmed(sender, made);
+            let made = async { volume.enter_made(sender, made.await?).await }.await;
             send_entry(reply, volume.explained((folder, Some((&name, sender))), made));
         });
     }
@@ -370,7 +380,8 @@ impl Filesystem for Requests {
         }
         let (sender, name) = (sender(request), meant_name(request, name));
         self.change(request, async move |volume| {
-            let removed = volume.unlink(sender, folder, &name).await;
+            let removed = volume.unlink(sender, folder, &name);
+            let removed = volume.confirmed(sender, removed).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
     }
@@ -381,7 +392,8 @@ impl Filesystem for Requests {
         }
         let (sender, name) = (sender(request), meant_name(request, name));
         self.change(request, async move |volume| {
-            let removed = volume.remove_folder(sender, folder, &name).await;
+            let removed = volume.remove_folder(sender, folder, &name);
+            let removed = volume.confirmed(sender, removed).await;
             answer!(reply, volume.explained((folder, Some((&name, sender))), removed))
         });
     }
@@ -405,7 +417,8 @@ impl Filesystem for Requests {
         self.change(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
             let [old, new] = [from, to].map(|(folder, name)| (folder, Some((name, sender))));
-            let renamed = match volume.rename(sender, from, to, flags).await {
+            let renamed = volume.rename(sender, from, to, flags);
+            let renamed = match volume.confirmed(sender, renamed).await {
                 Err(errno @ Errno::EINVAL) if !RenameFlags::RENAME_NOREPLACE.contains(flags) => {
                     Err(volume.refuse(old, errno, "two names cannot be exchanged in one step"))
                 }
@@ -548,7 +561,7 @@ impl Filesystem for Requests {
             if written.is_err() {
                 volume.note_moved_end(inode);
             }
-            volume.save_logged_commits_soon(handle);
+            let is_logged = written.is_ok() && volume.follow_write_to_log(handle, data);
             if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
                 start(async move {
                     let _not_leaving = not_leaving;
@@ -559,13 +572,19 @@ impl Filesystem for Requests {
             } else if sender.is_none() && written.is_ok() && volume.is_only_mapped_on_a_node(handle)
             {
                 start(async move {
-                    volume.save_if_unmapped(handle).await;
-                    reply.written(len);
+                    answer!(reply, volume.commit_if_last_write_back(handle).await, () => reply.written(len))
                 });
-            } else if written.is_ok() && sqlite::wipes_journal_header(offset, data) {
+            } else if let Some(sender) = sender.filter(|_| is_logged) {
                 start(async move {
-                    let saved = volume.save_ended_transaction(handle).await;
+                    let saved = volume.confirmed(sender, volume.save_logged_commit(handle)).await;
                     answer!(reply, saved, () => reply.written(len))
+                });
+            } else if let Some(sender) =
+                sender.filter(|_| written.is_ok() && sqlite::wipes_journal_header(offset, data))
+            {
+                start(async move {
+                    let saved = volume.confirmed(sender, volume.save_ended_transaction(handle));
+                    answer!(reply, saved.await, () => reply.written(len))
                 });
             } else if written.is_ok() && sqlite::ends_super_journal_name(offset, data) {
                 start(async move {
@@ -634,8 +653,11 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run_through(request, handle, async move |volume| {
-            let saved = volume.flush(sender, handle, Some(owner)).await;
-            answer!(reply, volume.await_save(sender, handle, saved).await)
+            let closing = async {
+                volume.flush(sender, handle, Some(owner)).await?;
+                volume.vouch_for_close(sender, handle).await
+            };
+            answer!(reply, volume.confirmed(sender, closing).await)
         });
     }
 
@@ -643,8 +665,7 @@ impl Filesystem for Requests {
         let sender = sender(request);
         self.run_through(request, handle, async move |volume| {
             volume.note_fsync(handle);
-            let saved = volume.sync(sender, handle).await;
-            answer!(reply, volume.await_save(sender, handle, saved).await)
+            answer!(reply, volume.confirmed(sender, volume.sync_and_vouch(sender, handle)).await)
         });
     }
 
@@ -702,9 +723,17 @@ impl Filesystem for Requests {
         reply.ok();
     }
 
-    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsyncdir(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.durable().await);
+            answer!(reply, volume.confirmed(sender, volume.sync_folder(inode)).await);
         });
     }
 
@@ -755,7 +784,8 @@ impl Filesystem for Requests {
         let (name, bytes, value) = (name.to_owned(), value.len(), Some(value.to_vec()));
         let sender = sender(request);
         self.change(request, async move |volume| {
-            let set = volume.set_xattr(sender, inode, &name, value, flags).await;
+            let set = volume.set_xattr(sender, inode, &name, value, flags);
+            let set = volume.confirmed(sender, set).await;
             answer!(reply, volume.explained_xattr(inode, &name, bytes, set))
         });
     }
@@ -764,7 +794,8 @@ impl Filesystem for Requests {
         let (name, flags) = (name.to_owned(), XattrFlags::empty());
         let sender = sender(request);
         self.change(request, async move |volume| {
-            let removed = volume.set_xattr(sender, inode, &name, None, flags).await;
+            let removed = volume.set_xattr(sender, inode, &name, None, flags);
+            let removed = volume.confirmed(sender, removed).await;
             answer!(reply, volume.explained((inode, None), removed))
         });
     }

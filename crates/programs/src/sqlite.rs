@@ -242,6 +242,12 @@ impl Log {
     }
 }
 
+/// Whether a write to a log is the header of a transaction's last frame. Its page is written next, or
+/// has been already if the transaction had to rewrite its checksums.
+pub fn is_commit_header(data: &[u8]) -> bool {
+    data.len() as u64 == FRAME_HEADER_BYTES && word(data, 4) != 0
+}
+
 /// Whether this is a connection's first read, of a file that is a whole number of pages.
 pub fn is_first_read(offset: u64, len: u64, file_bytes: u64) -> bool {
     (offset, len) == (FIRST_READ.0, FIRST_READ.1.into())

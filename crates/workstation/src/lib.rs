@@ -15,6 +15,7 @@ mod ephemeral;
 mod export;
 mod first_reads;
 mod follow;
+mod gathering;
 mod gossip_key;
 mod handle;
 mod holds;
@@ -42,11 +43,12 @@ use tokio_util::sync::CancellationToken;
 pub use carrying::{CarriedDraft, PackedBytes};
 pub use colleagues::desks::ColleaguesFile;
 pub use export::{ExportedSave, count_unsent_saves, export_queue};
+pub use gathering::Gathered;
 pub use handle::{Space, Workstation};
 pub use lifecycle::{Config, LOCK_FILE};
 pub use local::Invalidations;
 pub use publish::window::Admission;
-pub use waiting::{NotCommitted, WaitForHub};
+pub use waiting::{NoNews, NotCommitted, WaitForHub};
 
 /// Everything that the runtime's tasks share.
 struct Parts {

@@ -148,7 +148,9 @@ impl Local {
 
     pub fn with_drive<R>(&self, call: impl FnOnce(&mut Drive, Now) -> R) -> R {
         let mut drive = self.drive.lock();
+        let queue_end = drive.queue_end();
         let result = call(&mut drive, self.now());
+        crate::gathering::note_queued(&mut drive, queue_end);
 
         let writes = drive.take_writes();
         if !writes.rows.is_empty() {

@@ -1,24 +1,26 @@
 //! Calls that wait for the hub, on a machine whose work another takes over at once.
 //!
-//! An outage is waited out for a while. After that the machine works as any other, until it ends.
-//! An ephemeral one fails those calls instead.
+//! An outage is waited out for a while. After that those calls fail, until it ends.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rushes_drive::{Delivery, NodeId};
-use rushes_hub_api::MAX_VIEW_LEASE;
+use rushes_drive::{Delivery, Drive};
+use rushes_hub_api::{HubError, MAX_VIEW_LEASE};
+use rushes_ledger::OpId;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::follow::{self, CaughtUp};
 use crate::view_lease::{Cover, ViewLease, now};
-use crate::{Parts, Workstation};
+use crate::{Gathered, Parts, Workstation};
 
 /// As long as a read waits for the store, and less than an SMB client waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Of a longer time between two checks, this machine has been paused for the rest.
+const MAX_STEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WaitForHub {
@@ -30,9 +32,18 @@ pub enum WaitForHub {
     All,
 }
 
-/// The hub has not taken the change. It stays queued, or its author has been told.
+/// The hub has not taken the change.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NotCommitted {
+    /// It stays queued.
+    Yet,
+    /// Its author has been told.
+    Refused,
+}
+
+/// The hub has not said what others have confirmed.
 #[derive(Debug)]
-pub struct NotCommitted;
+pub struct NoNews;
 
 pub(crate) struct Waiting {
     level: WaitForHub,
@@ -57,15 +68,28 @@ impl Waiting {
     }
 }
 
-/// When the present outage began.
+/// How long the present outage has lasted, less any pause of this machine, and when that was checked.
 #[derive(Default)]
-struct Outage(Mutex<Option<Instant>>);
+struct Outage(Mutex<Option<(Duration, Instant)>>);
 
 impl Outage {
     fn has_patience(&self, is_out: bool) -> bool {
-        let mut since = self.0.lock();
-        *since = is_out.then(|| since.unwrap_or_else(Instant::now));
-        since.is_none_or(|since| since.elapsed() < PATIENCE)
+        self.has_patience_at(Instant::now(), is_out)
+    }
+
+    fn has_patience_at(&self, now: Instant, is_out: bool) -> bool {
+        let mut state = self.0.lock();
+        let lasted = state.map_or(Duration::ZERO, |(lasted, at)| lasted + (now - at).min(MAX_STEP));
+        *state = is_out.then_some((lasted, now));
+        !is_out || lasted < PATIENCE
+    }
+
+    /// Returns once `is_out` has held for as long as anything waits.
+    async fn lasts(is_out: impl Fn() -> bool) {
+        let outage = Self::default();
+        while outage.has_patience(is_out()) {
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 }
 
@@ -93,10 +117,7 @@ fn waits_for_commits(parts: &Parts) -> bool {
 
 /// Returns once nothing could be committed for as long as anything waits.
 pub(crate) async fn outage_lasts(parts: &Parts) {
-    let outage = Outage::default();
-    while outage.has_patience(!can_commit(parts)) {
-        sleep(CHECK_INTERVAL).await;
-    }
+    Outage::lasts(|| !can_commit(parts)).await;
 }
 
 fn waits_for_news(parts: &Parts) -> bool {
@@ -109,19 +130,19 @@ pub(crate) fn note_answer(parts: &Parts) {
     parts.waiting.is_unanswered.store(false, Ordering::Relaxed);
 }
 
-async fn lacks_news(parts: &Parts) -> bool {
+async fn ask_for_news(parts: &Parts) -> Result<(), HubError> {
     let lease = &parts.waiting.lease;
     let (asked, term) = (now(), lease.lock().term_wanted());
     let caught_up = follow::catch_up_with(parts, parts.hub.lease_view(term)).await;
     if let Ok(CaughtUp::Plainly) = caught_up {
         lease.lock().handle_granted(now(), asked, term);
     }
-    caught_up.is_err_and(|it| it.is_transient())
+    caught_up.map(drop)
 }
 
 async fn renew_lease(parts: Arc<Parts>) {
     // Once the lease has ended, calls ask for themselves.
-    timeout(MAX_VIEW_LEASE, lacks_news(&parts)).await.ok();
+    timeout(MAX_VIEW_LEASE, ask_for_news(&parts)).await.ok();
     parts.waiting.lease.lock().end_renewal();
 }
 
@@ -142,7 +163,7 @@ async fn settle(parts: &Parts) {
 
 /// Asks on behalf of the calls that no longer do.
 async fn ask_until_answered(parts: Arc<Parts>) {
-    while lacks_news(&parts).await {
+    while ask_for_news(&parts).await.is_err_and(|it| it.is_transient()) {
         sleep(CHECK_INTERVAL).await;
     }
     note_answer(&parts);
@@ -153,34 +174,55 @@ impl Workstation {
         self.0.waiting.level
     }
 
-    /// After a change to the node, waits for its commit if this machine is set to.
-    pub async fn await_commit(&self, node: NodeId) -> Result<(), NotCommitted> {
-        let Parts { local, publisher, waiting, .. } = &*self.0;
-        if waiting.level < WaitForHub::Saves {
+    /// Returns once the hub has all that a request has queued or vouches for.
+    pub async fn await_commit(&self, gathered: &Gathered) -> Result<(), NotCommitted> {
+        let (local, subjects, mut waited) = (&self.0.local, gathered.subjects(), 0);
+        let is_shared = |drive: &Drive| subjects.iter().any(|it| drive.is_shared(*it));
+        if gathered.extend(Vec::new(), 0).is_empty() && !local.peek(is_shared) {
             return Ok(());
         }
-        let (began, mut first_failure) = (Instant::now(), None);
-        for op in local.with_drive(|drive, now| drive.send_at_once(now, node)) {
+        loop {
+            let ops = local.with_drive(|drive, now| {
+                let sent = subjects.iter().flat_map(|it| drive.send_at_once(now, *it));
+                let ops = gathered.extend(sent.collect(), waited);
+                drive.hasten_awaited(&ops);
+                ops
+            });
+            waited += ops.len();
+            if self.await_verdicts(&ops).await? {
+                break;
+            }
+        }
+        if local.peek(|drive| subjects.iter().any(|it| drive.is_set_aside(*it))) {
+            return Err(NotCommitted::Refused);
+        }
+        settle(&self.0).await;
+        Ok(())
+    }
+
+    /// False if another call has taken any of them back.
+    async fn await_verdicts(&self, ops: &[OpId]) -> Result<bool, NotCommitted> {
+        let Parts { local, publisher, .. } = &*self.0;
+        let (began, mut first_failure, mut has_all) = (Instant::now(), None, true);
+        for op in ops {
             loop {
                 let changed = local.changed();
-                match local.peek(|drive| drive.delivery_of(op)) {
+                match local.peek(|drive| drive.delivery_of(*op)) {
                     Delivery::Recorded => break,
-                    Delivery::Held | Delivery::Refused => return Err(NotCommitted),
-                    Delivery::Undecided if !waits_for_commits(&self.0) => {
-                        return if self.0.is_ephemeral() { Err(NotCommitted) } else { Ok(()) };
-                    }
-                    Delivery::Undecided => {}
+                    Delivery::Withdrawn => break has_all = false,
+                    Delivery::Refused => return Err(NotCommitted::Refused),
+                    Delivery::Undecided if waits_for_commits(&self.0) => {}
+                    Delivery::Undecided | Delivery::Held => return Err(NotCommitted::Yet),
                 }
                 if let Some(failed) = publisher.last_failure().filter(|it| *it > began)
                     && failed - *first_failure.get_or_insert(failed) > PATIENCE
                 {
-                    return Err(NotCommitted);
+                    return Err(NotCommitted::Yet);
                 }
                 _ = timeout(CHECK_INTERVAL, changed).await;
             }
         }
-        settle(&self.0).await;
-        Ok(())
+        Ok(has_all)
     }
 
     /// Sits out the present outage as [`Self::await_commit`] would.
@@ -201,28 +243,53 @@ impl Workstation {
     }
 
     /// Before `thread` looks at the drive, waits for what others have confirmed, if this machine is set to.
-    pub async fn await_news(&self, thread: u32) {
+    pub async fn await_news(&self, thread: u32) -> Result<(), NoNews> {
         let parts = &self.0;
         if parts.waiting.level < WaitForHub::All {
-            return;
+            return Ok(());
         }
         let cover = parts.waiting.lease.lock().cover(now(), thread);
-        match cover {
-            Cover::Covered => return,
-            Cover::Ending => return parts.spawn(renew_lease(parts.clone())),
-            Cover::None => {}
+        if cover == Cover::Ending {
+            parts.spawn(renew_lease(parts.clone()));
+        }
+        if cover != Cover::None {
+            return Ok(());
         }
         let asking = async {
-            while waits_for_news(parts) && lacks_news(parts).await {
-                sleep(CHECK_INTERVAL).await;
+            while waits_for_news(parts) {
+                match ask_for_news(parts).await {
+                    Ok(()) => {
+                        parts.waiting.lease.lock().admit(now(), thread);
+                        return Ok(());
+                    }
+                    Err(error) if error.is_transient() => sleep(CHECK_INTERVAL).await,
+                    Err(_) => break,
+                }
             }
-            parts.waiting.lease.lock().admit(now(), thread);
+            Err(NoNews)
         };
-        if timeout(PATIENCE, asking).await.is_err()
-            && parts.hub.is_online()
-            && !parts.waiting.is_unanswered.swap(true, Ordering::Relaxed)
-        {
+        tokio::select! {
+            biased;
+            news = asking => return news,
+            () = Outage::lasts(|| true) => {}
+        }
+        if parts.hub.is_online() && !parts.waiting.is_unanswered.swap(true, Ordering::Relaxed) {
+            tracing::warn!("the hub does not say what it has committed, so opens here fail");
             parts.spawn(ask_until_answered(parts.clone()));
         }
+        Err(NoNews)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn k2_a_pause_uses_up_no_patience() {
+        let (outage, began) = (Outage::default(), Instant::now());
+        let has_patience = |at| outage.has_patience_at(began + Duration::from_secs(at), true);
+        assert!([0, 1].into_iter().chain(100..128).all(has_patience));
+        assert!(!has_patience(128));
     }
 }

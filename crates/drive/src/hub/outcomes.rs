@@ -9,7 +9,7 @@ use rushes_ledger::{
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
-use crate::{Content, Drive, Invalidation, Now, Source, Task};
+use crate::{Content, Delivery, Drive, Invalidation, Now, Source, Task};
 
 /// Keeps a hub that answers nothing useful from being asked in a tight loop.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
@@ -245,11 +245,15 @@ impl Drive {
             // Its name may have been read while it hid a colleague's later version.
             let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
             shown.into_iter().for_each(|file| drive.judge_mut().fall_behind(file));
+            // Losing is what a claim is for, and its call asks how that has ended.
+            if takes_lock || !matches!(verdict, Verdict::Refused(_)) {
+                drive.queue.awaited.note(op.id, Delivery::Recorded);
+            }
             if let Verdict::Refused(refusal) = verdict {
                 if !drive.mirror.entries.contains_key(&op.file) {
                     drive.tell_if_moved_from_nowhere(now, &op, &refusal);
                 }
-                if !takes_lock {
+                if op.changes_project && !takes_lock {
                     drive.note_refused(op.id);
                 }
                 return drive.refused(now, turn, *op, &refusal);

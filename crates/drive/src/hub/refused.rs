@@ -97,7 +97,6 @@ impl Drive {
         let places = op.places().cloned().chain(self.place_of(op.file)).collect();
         self.observing(now.wall_ns, places, |drive| {
             let Some(op) = drive.queue.remove(turn) else { return };
-            drive.note_refused(op.id);
             drive.keep_here(now, turn, *op, "damaged", why);
         });
     }

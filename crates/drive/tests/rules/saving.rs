@@ -475,7 +475,7 @@ fn w120_an_ephemeral_workstation_sends_a_close_that_it_cannot_judge() {
             };
             let ticket = a.drive.flush(a.now(), opened.handle, last);
             a.snapshot(ticket);
-            a.drive.send_at_once(a.now(), opened.node);
+            a.drive.send_at_once(a.now(), rushes_drive::Subject::Change(opened.node));
             a.run();
             b.run();
             assert_eq!(b.peek("p/f"), if is_ephemeral { "all" } else { "v1" }, "{is_jobs}");

@@ -233,7 +233,7 @@ fn f9_a_macs_first_step_is_not_sent_at_once() {
         let (hub, mut a, _b, editor) = loaded();
         a.rename(&editor, "p/f.hip", aside).unwrap();
         let node = a.stat(aside).unwrap().node;
-        a.drive.send_at_once(a.now(), node);
+        a.drive.send_at_once(a.now(), rushes_drive::Subject::Change(node));
         a.run();
         a.write(&editor, "p/f.hip", "v2");
         a.sync();
@@ -246,7 +246,7 @@ fn limit_f9_a_first_step_to_a_lasting_name_is() {
     let (hub, mut a, _b, editor) = loaded();
     begin(&hub, &mut a, &editor, ASIDES[0]);
     let node = a.stat(ASIDES[0].0).unwrap().node;
-    a.drive.send_at_once(a.now(), node);
+    a.drive.send_at_once(a.now(), rushes_drive::Subject::Change(node));
     finish(&mut a, &editor, ASIDES[0]);
     a.sync();
     assert_eq!(hub.history("p/f.hip"), ["v2"]);

@@ -199,7 +199,7 @@ impl Volume {
         if patch != AttributePatch::default() {
             self.patch(number, &patch, None, |_| Ok(())).await?;
         }
-        self.await_change(sender, number).await?;
+        self.vouch_for_inode(number)?;
         self.attributes(number).await
     }
 
@@ -292,7 +292,7 @@ impl Volume {
             Some(server) => self.set_stream(server, number, &name, value, check).await?,
             None => self.patch(number, &xattr_patch(&name, value), None, check).await?,
         }
-        self.await_change(sender, number).await
+        self.vouch_for_inode(number)
     }
 
     /// `unconfirmed` makes it the removal of a stream, and is given what must then be ended.

@@ -10,9 +10,12 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner};
 use parking_lot::Mutex;
-use rushes_drive::{Content, DraftId, Drive, Locker, NodeId, Now, ProcessId, SnapshotTicket, Stat};
+use rushes_drive::{
+    Content, DraftId, Drive, Locker, NodeId, Now, ProcessId, SnapshotTicket, Stat, Subject,
+};
 use rushes_programs::connections::{Connections, Journalled, Moment, Progress};
 use rushes_staging::Snapshot;
+use rushes_workstation::Gathered;
 
 use super::joint_commits::SuperJournals;
 use super::{Handle, Locked, Volume, Writer};
@@ -21,7 +24,7 @@ use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::Closer;
-use crate::sqlite::{Journal, JournalFile, LOCK_BYTES};
+use crate::sqlite::{Journal, JournalFile, LOCK_BYTES, is_commit_header};
 
 /// A commit that SQLite does not sync is saved after this long.
 const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
@@ -40,6 +43,10 @@ struct Database {
     draft: DraftId,
     progress: tokio::sync::Mutex<Progress>,
     is_save_due: AtomicBool,
+    /// The last write to its log was one.
+    has_commit_header: AtomicBool,
+    /// The last commit in its log that a write has waited for.
+    confirmed: Mutex<Option<Journalled>>,
     connections: Mutex<Connections>,
 }
 
@@ -114,8 +121,10 @@ impl Volume {
         };
         let database =
             self.databases.get(node).filter(|it| it.draft == draft).unwrap_or_else(|| {
-                let (progress, is_save_due, connections) = Default::default();
-                Database { draft, progress, is_save_due, connections }.into()
+                let (progress, is_save_due, has_commit_header, confirmed, connections) =
+                    Default::default();
+                Database { draft, progress, is_save_due, has_commit_header, confirmed, connections }
+                    .into()
             });
         self.databases.open.lock().insert(node, database.clone());
         let Some(writer) = &handle.writer else { return Ok(()) };
@@ -234,13 +243,33 @@ impl Volume {
         })
     }
 
-    /// After any write. A connection with `locking_mode=EXCLUSIVE` has no `-shm` file to lock.
-    pub fn save_logged_commits_soon(self: &Arc<Self>, file: FileHandle) {
-        if let Ok(file) = self.handle(file)
-            && file.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name)
-        {
-            self.save_soon(self.database_with_journal(file.node, 1));
+    /// After any write, as a connection with `locking_mode=EXCLUSIVE` has no `-shm` file to lock.
+    /// Returns whether [`Self::save_logged_commit`] must come before the answer.
+    pub fn follow_write_to_log(self: &Arc<Self>, file: FileHandle, data: &[u8]) -> bool {
+        let Ok(file) = self.handle(file) else { return false };
+        let is_journal = file.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name);
+        let database = is_journal.then(|| self.database_with_journal(file.node, 1)).flatten();
+        if !self.waits_for_commits() {
+            self.save_soon(database);
+            return false;
         }
+        database.and_then(|it| self.databases.get(it)).is_some_and(|it| {
+            let is_header = is_commit_header(data);
+            it.has_commit_header.swap(is_header, Ordering::Relaxed) || is_header
+        })
+    }
+
+    /// The write may have completed a commit. Unless that is synced, no later call could fail it.
+    pub async fn save_logged_commit(&self, log: FileHandle) -> Result<()> {
+        let log = self.handle(log)?;
+        let Some(node) = self.database_with_journal(log.node, 1) else { return Ok(()) };
+        let Some(database) = self.databases.get(node) else { return Ok(()) };
+        let mut progress = database.progress.lock().await;
+        let adds = self.moment(node, &mut progress).await?.adds;
+        let is_new = matches!(adds, Journalled::Commits(_))
+            && database.confirmed.lock().replace(adds) != Some(adds);
+        drop(progress);
+        if is_new { self.save_commits(node, Some(log.opener)).await } else { Ok(()) }
     }
 
     /// A writing transaction has ended, in a database whose `-shm` file this is.
@@ -366,6 +395,8 @@ impl Volume {
         node: NodeId,
         committer: Option<ProcessId>,
     ) -> Result<()> {
+        // Another call may have saved them already.
+        Gathered::add(Subject::Content(node));
         match self.connection(node, committer) {
             Some(handle) => self.save_database(&handle).await,
             None => Ok(()),

@@ -26,7 +26,8 @@ impl Volume {
             return Err(refuse("hard links cannot be stored"));
         }
         if let Ok(target) = self.read_link(source) {
-            return self.symlink(sender, folder, name, &target).await;
+            let made = self.confirmed(sender, self.symlink(sender, folder, name, &target)).await?;
+            return self.enter_made(sender, made).await;
         }
         let caller = self.identify_writer(sender).await?;
         let opened = self.ask(|locked| self.open_to_refer(locked, &caller, source)).await?;
@@ -40,9 +41,10 @@ impl Volume {
                 .map_err(|_| refuse("the hub must be asked whether that version is still kept"))?;
             self.make_copy(sender, (from, bytes.len(), attributes), folder, name).await
         };
-        let copy = copying.await;
+        let copy = self.confirmed(sender, async { copying.await.map(|it| self.vouch_for(it)) });
+        let copy = copy.await;
         self.release(from).await;
-        self.await_commit(sender, copy?).await?;
+        copy?;
         self.look_up_for_nobody(folder, name).await
     }
 

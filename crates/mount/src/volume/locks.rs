@@ -570,6 +570,8 @@ impl Volume {
             .await_late_saves(|it, now| it.late_saves_beside(now, node, is_closing))
             .await;
         if self.may_be_database(handle.node) {
+            // Another call may have saved its transaction already.
+            self.vouch_for(handle.node);
             return Ok(());
         }
         let mut own = self.writers_of(handle.node);

@@ -188,19 +188,35 @@ impl Volume {
         target.map(Vec::from).ok_or(Errno::EINVAL)
     }
 
-    pub async fn make_folder(
+    /// `mknod`.
+    pub async fn make_empty_file(
         &self,
         sender: Sender,
         folder: INodeNo,
         name: &OsStr,
         mode: u32,
     ) -> Result<KernelName> {
+        let flags = libc::O_WRONLY | libc::O_EXCL;
+        let (entry, handle, _) = self.create(sender, folder, name, mode, flags).await?;
+        let node = self.handle(handle)?.node;
+        let closing = async { self.close(sender, handle).await.map(|()| self.vouch_for(node)) };
+        let closed = self.confirmed(sender, closing).await;
+        closed.map(|()| entry).inspect_err(|_| self.forget(entry.attributes.ino, 1))
+    }
+
+    pub async fn make_folder(
+        &self,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+        mode: u32,
+    ) -> Result<Stat> {
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             self.workstation.check_room()?;
             Ok(locked.drive.make_folder(locked.now, folder, &name, mode)?)
         });
-        self.enter_made(sender, made.await?).await
+        made.await.inspect(|it| self.vouch_for(it.node))
     }
 
     pub async fn symlink(
@@ -209,7 +225,7 @@ impl Volume {
         folder: INodeNo,
         name: &OsStr,
         target: &[u8],
-    ) -> Result<KernelName> {
+    ) -> Result<Stat> {
         let caller = self.identify_writer(sender).await?;
         self.follow_late_saves((folder, name)).await;
         let made = self.change(|locked| {
@@ -217,12 +233,11 @@ impl Volume {
             self.workstation.check_room()?;
             Ok(locked.drive.symlink(locked.now, &caller, folder, &name, target)?)
         });
-        self.enter_made(sender, made.await?).await
+        made.await.inspect(|it| self.vouch_for(it.node))
     }
 
     /// For a new folder or symlink. If it has a lock's name, the hub decides whose it is.
-    async fn enter_made(&self, sender: Sender, made: Stat) -> Result<KernelName> {
-        self.await_commit(sender, made.node).await?;
+    pub async fn enter_made(&self, sender: Sender, made: Stat) -> Result<KernelName> {
         self.ask_until(doomed(sender.thread), |locked| {
             locked.drive.confirm_name(locked.now, &made)?;
             let now_there = found(locked.drive.lookup(locked.now, made.parent, &made.name))?;
@@ -310,7 +325,11 @@ impl Volume {
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);
             locked.inodes.note_renamed(moved.node, folder, &name);
-            if !locked.inodes.cache_name(folder, &name, moved.is_folder()) {
+            // A needless notice would wait for this rename, and a process that is killed meanwhile
+            // could never end.
+            if !locked.inodes.cache_name(folder, &name, moved.is_folder())
+                && locked.inodes.can_expire_names
+            {
                 self.kernel().expire_name_soon(to.0, name.clone());
             }
             let claim = locked.drive.rename_claim(locked.now, folder, &name);
@@ -326,9 +345,8 @@ impl Volume {
         if let Some(step) = step {
             self.savers.follow(&self.workstation, caller.process, step);
         }
-        let Some((claim, old_name, name)) = claim else {
-            return self.await_commit(sender, moved).await;
-        };
+        self.vouch_for(moved);
+        let Some((claim, old_name, name)) = claim else { return Ok(()) };
         let confirm = |is_patient| {
             let claim = &claim;
             let ask = move |locked: &mut Locked| {

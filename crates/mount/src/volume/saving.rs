@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
-use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket};
+use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket, Subject};
+use rushes_workstation::Gathered;
 
 use super::locks::Unlocking;
 use super::{Handle, Locked, Volume, Writer};
@@ -229,6 +230,9 @@ impl Volume {
         mut next: Option<SnapshotTicket>,
     ) -> Result<()> {
         let mut saved = Ok(());
+        if next.is_some() {
+            Gathered::add(Subject::Change(handle.node));
+        }
         while let Some(mut ticket) = next {
             let equal_at = self.revision_equal_to_aside(handle, &ticket).await;
             next = ticket.next.take().map(|it| *it);
@@ -257,7 +261,7 @@ impl Volume {
             false => {
                 let save =
                     move || workstation.save(ticket).inspect(|_| workstation.commit_blocking());
-                tokio::task::spawn_blocking(save).await.map_err(|_| Errno::EIO)?
+                tokio::task::spawn_blocking(Gathered::along(save)).await.map_err(|_| Errno::EIO)?
             }
         };
         let content = saved.map_err(disk_errno)?;

@@ -83,8 +83,7 @@ impl Volume {
 
     /// All that an `fsync` would do, for a write or a copy with `O_DSYNC`.
     pub(super) async fn sync_write(&self, sender: Sender, number: FileHandle) -> Result<()> {
-        let saved = self.sync(sender, number).await;
-        self.await_save(sender, number, saved).await
+        self.confirmed(sender, self.sync_and_vouch(sender, number)).await
     }
 
     /// After a part of a write with `O_DSYNC`, for which the kernel sends no `fsync`. The call is

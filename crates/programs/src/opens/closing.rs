@@ -61,13 +61,15 @@ pub struct Closing {
     is_opener: bool,
     is_replacing: bool,
     has_only_emptied: bool,
+    is_awaited: bool,
 }
 
 impl Closing {
     pub fn of(judge: &Judge, writer: HandleId, is_opener: bool) -> Self {
         let (is_replacing, has_only_emptied) =
             (judge.is_replacing(writer), judge.has_only_emptied(writer));
-        Self { is_opener, is_replacing, has_only_emptied, ..Self::default() }
+        let is_awaited = judge.settings().closes_wait;
+        Self { is_opener, is_replacing, has_only_emptied, is_awaited, ..Self::default() }
     }
 
     /// Also returns whether counting shows this open to be among the process's own.
@@ -77,8 +79,9 @@ impl Closing {
         } else if self.is_exiting {
             return (Hold::Nothing, Some(false));
         }
-        // Only in a replacement can a wrong guess publish half a file.
-        match process.count_opens(self.is_replacing).await {
+        // Only in a replacement can a wrong guess publish half a file, and only a `close`
+        // that waits for the hub cannot leave the save to its release.
+        match process.count_opens(self.is_replacing || self.is_awaited).await {
             Some(held) if held.most == 0 => (Hold::Nothing, Some(false)),
             Some(held) if held.least > self.others.most => (Hold::Descriptor, Some(true)),
             // Counting can race with other threads, and a doubtful save can be taken back. But in

@@ -82,9 +82,13 @@ impl Judge {
         // A descriptor that may have a duplicate proves nothing by being closed unwritten.
         let has_emptied = unsaved.has_only_emptied()
             && matches!(flush.hold, Hold::Nothing | Hold::Child | Hold::Provisional);
+        // A new empty file gives way to any content, so it can be saved in doubt.
         let is_awaited_blank = self.settings().closes_wait
-            && flush.hold == Hold::Nothing
-            && (draft.is_new() || has_emptied);
+            && match flush.hold {
+                Hold::Nothing => draft.is_new() || has_emptied,
+                Hold::Doubtful | Hold::Provisional | Hold::Unknown => draft.is_new() && is_alive,
+                _ => false,
+            };
         let is_save = match unsaved.is_cut_short() || draft.is_detached() {
             true => is_opener && is_alive,
             false => {

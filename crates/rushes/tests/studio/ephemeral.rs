@@ -1,11 +1,19 @@
 //! Nodes that are thrown away. `scripts/checks/farm.py` runs five hundred, in containers.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use crate::support::*;
 
 /// A desk, and a node that has joined with an ephemeral token.
 fn desk_and_node() -> (Studio, Workstation, Workstation) {
+    desk_and_node_for("5m")
+}
+
+fn desk_and_node_for(silence: &str) -> (Studio, Workstation, Workstation) {
     let studio = Studio::with_offices(&[("soho", 1), ("farm", 1)]);
     let (desk, node) = (studio.workstation("soho-1"), studio.workstation("farm-1"));
     let address = listed(&studio, &node).unwrap()["address"].as_str().unwrap().to_owned();
@@ -13,7 +21,8 @@ fn desk_and_node() -> (Studio, Workstation, Workstation) {
     studio.administer(&["admin", "revoke", &node.name]).unwrap();
     fs::remove_dir_all(&node.data).unwrap();
 
-    let invite = "invite --office farm --ephemeral --expire-after 5s --all-projects --json";
+    let invite =
+        format!("invite --office farm --ephemeral --expire-after {silence} --all-projects --json");
     let invitation = studio.administer(&Vec::from_iter(invite.split(' '))).unwrap();
     let invitation: Value = serde_json::from_str(&invitation).unwrap();
     let token = invitation["token"].as_str().unwrap();
@@ -30,6 +39,55 @@ fn listed(studio: &Studio, node: &Workstation) -> Option<Value> {
     let all = studio.administer(&["admin", "machines", "--json"]).unwrap();
     let all: Vec<Value> = serde_json::from_str(&all).unwrap();
     all.into_iter().find(|it| it["name"] == node.name)
+}
+
+/// Every kind of request that confirms a change, every style of save, and every mode of SQLite.
+#[test]
+fn y1_w120_no_change_succeeds_while_the_hub_is_paused_and_each_outlives_the_disk() {
+    let (studio, desk, node) = desk_and_node();
+    let program = |at: &Workstation, word: &str| {
+        let mut command = Command::new("python3");
+        command.args(["-c", include_str!("support/every_change.py"), word]);
+        command.current_dir(at.path("p"));
+        command
+    };
+    share_by_style(&desk, &node, "p");
+    studio.administer(&["admin", "project", "p", "--links", "copy"]).unwrap();
+    let names = succeed(&mut program(&desk, "prepare"));
+    sync(&desk, &node);
+    // No call may wait for the hub only to look at something.
+    node.shell("find p -type f -exec cat {} +");
+
+    let (say, said) = mpsc::channel();
+    let mut tasks = Vec::from_iter(names.lines().map(|name| {
+        let mut task = program(&node, name);
+        let mut task = task.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(task.stdout.take().unwrap()).lines();
+        assert_eq!(lines.next().expect(name).unwrap(), "ready");
+        let (say, name) = (say.clone(), name.to_owned());
+        std::thread::spawn(move || say.send((name, lines.next().is_some())));
+        task
+    }));
+    let editors = Vec::from_iter(by_style("p").map(|it| (it, studio.program())));
+    let count = tasks.len() + editors.len();
+
+    studio.pause(&["hub-1"]).unwrap();
+    tasks.iter_mut().for_each(|it| writeln!(it.stdin.as_mut().unwrap()).unwrap());
+    for ((style, file), mut editor) in editors {
+        let (say, path) = (say.clone(), node.path(&file));
+        std::thread::spawn(move || say.send((file, editor.save(path, "v2", style).is_ok())));
+    }
+    std::thread::sleep(Duration::from_millis(1500));
+    let early = Vec::from_iter(said.try_iter());
+    studio.resume(&["hub-1"]).unwrap();
+    assert_eq!(early, [], "these did not wait");
+
+    said.iter().take(count).for_each(|(name, has_succeeded)| assert!(has_succeeded, "{name}"));
+    studio.kill(&[&node.name]).unwrap();
+    tasks.into_iter().for_each(|mut it| _ = it.wait());
+    desk.sync();
+    assert_eq!(succeed(&mut program(&desk, "check")), "", "these went with the disk");
+    by_style("p").for_each(|(_, file)| assert_eq!(desk.text(&file), "v2", "{file}"));
 }
 
 #[test]
@@ -56,7 +114,7 @@ mapped = libc.mmap(None, ctypes.c_size_t(8192), 3, 1, file, ctypes.c_long(0))
 os.close(file)
 unmap, whole = libc.munmap, (ctypes.c_void_p(mapped), ctypes.c_size_t(8192))
 ctypes.memset(mapped, 7, 8192), unmap(*whole)";
-    succeed(std::process::Command::new("python3").args(["-c", store]).current_dir(&node.mount));
+    succeed(Command::new("python3").args(["-c", store]).current_dir(&node.mount));
     studio.kill(&[&node.name]).unwrap();
     desk.sync();
     assert!(desk.read("p/cache") == vec![7; 8192]);
@@ -76,11 +134,11 @@ fn w119_so_does_a_link_where_links_are_copies() {
 
 #[test]
 fn a_silent_node_expires_delivers_when_it_is_back_and_leaves_when_it_stops() {
-    let (studio, desk, node) = desk_and_node();
+    let (studio, desk, node) = desk_and_node_for("5s");
     share(&desk, &node, ["p/log", "p/old"]);
     node.shell("printf new > p/frame");
     studio.go_offline(&node);
-    let mut saving = std::process::Command::new("sh");
+    let mut saving = Command::new("sh");
     let mut saving = saving.args(["-c", "printf late > p/late"]).current_dir(&node.mount).spawn();
     let saving = saving.as_mut().unwrap();
     node.wait_for_status("queued", 1);

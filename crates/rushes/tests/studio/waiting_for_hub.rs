@@ -119,12 +119,18 @@ fn f1_nor_does_a_rename_that_claims_a_lock() {
 }
 
 #[test]
-fn f2_each_outage_is_waited_out_afresh() {
-    let (studio, a, _) = pair("saves");
+fn f2_k2_a_long_outage_fails_a_save_and_the_next_is_waited_out_afresh() {
+    let (studio, a, b) = pair("saves");
     studio.go_offline(&a);
-    a.write("p/first", "returns when patience ends");
+    let mut first = fs::File::create(a.path("p/first")).unwrap();
+    first.write_all(b"fails when patience ends").unwrap();
+    assert_eq!(errno(first.sync_all()), libc::EIO);
+    assert_eq!(errno(fs::rename(a.path("p/first"), a.path("p/second"))), libc::EIO);
+    drop(first);
     studio.go_online(&a);
-    a.sync();
+    sync(&a, &b);
+    assert_eq!([&a, &b].map(|it| it.text("p/second")), ["fails when patience ends"; 2]);
+    assert!(!a.path("p/first").exists());
     assert_waits(&studio, &a, "printf v2 > p/scene");
 }
 
@@ -142,13 +148,13 @@ fn assert_waits(studio: &Studio, node: &Workstation, script: &str) {
 }
 
 #[test]
-fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
-    assert_opens_go_on_with_no_store(3, |studio, a| {
+fn f3_k2_opens_fail_when_the_hub_is_there_but_cannot_answer() {
+    assert_opens_end_with_no_store(3, |studio, a| {
         studio.kill(&[studio.leader().unwrap()]).unwrap();
         studio.leader().unwrap();
         a.wait_for_status("online", true);
         let began = std::time::Instant::now();
-        succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene")));
+        assert_cannot_read(a);
         assert!(began.elapsed() > Duration::from_secs(25), "the hub answered");
         assert_eq!(a.status()["online"], true);
     });
@@ -156,20 +162,26 @@ fn f3_opens_go_on_when_the_hub_is_there_but_cannot_answer() {
 
 #[test]
 fn f3_and_when_it_has_restarted_and_answers_nobody() {
-    assert_opens_go_on_with_no_store(1, |studio, a| {
+    assert_opens_end_with_no_store(1, |studio, a| {
         studio.crash_and_restart("hub-1");
         a.wait_for_status("online", false);
     });
 }
 
-fn assert_opens_go_on_with_no_store(hubs: usize, fault: impl FnOnce(&Studio, &Workstation)) {
+fn assert_cannot_read(node: &Workstation) {
+    let said = fail(Command::new("timeout").args(["50", "cat"]).arg(node.path("p/scene")));
+    assert!(said.contains("Input/output error"), "{said}");
+}
+
+fn assert_opens_end_with_no_store(hubs: usize, fault: impl FnOnce(&Studio, &Workstation)) {
     let (studio, a, b) = pair_with_replicas("all", hubs);
     studio.kill(&["store-1"]).unwrap();
     let mut maker = Command::new("mkdir").arg(b.path("p/pending")).spawn().unwrap();
     b.wait_for_status("queued", 1);
-    assert!(maker.wait().unwrap().success());
+    assert!(!maker.wait().unwrap().success());
+    assert_eq!(a.text("p/scene"), "v1");
     fault(&studio, &a);
-    assert_eq!(succeed(Command::new("timeout").args(["50", "cat"]).arg(a.path("p/scene"))), "v1");
+    assert_cannot_read(&a);
     studio.start(&["store-1"]).unwrap();
     b.sync();
     b.write("p/probe", random_bytes(1, MIB));

@@ -4,6 +4,7 @@
 //! its last operations, so queueing, cancelling or deciding one costs the same however many wait.
 //! A crash loses no change, only requests, receipts and timers.
 
+mod awaited;
 mod backups;
 mod index;
 mod lost;
@@ -17,6 +18,7 @@ mod uploads;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use awaited::Awaited;
 use index::{Index, Indexes};
 use lost::Lost;
 use rushes_ledger::{FileId, OpId, Place, Spot};
@@ -63,6 +65,7 @@ pub(crate) struct Queue {
     /// The leases that stand in for queued lock files.
     pub stand_ins: Table<b'I', FileId, Place>,
     pub lost: Lost,
+    pub awaited: Awaited,
 }
 
 impl Queue {

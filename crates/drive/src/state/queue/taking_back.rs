@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Action, Op, Queue, Turn};
+use crate::Delivery;
 
 /// Only a name that is never changed again leaves one waiting, and then a repeat does no harm.
 const MAX_WAITING: usize = 256;
@@ -19,6 +20,7 @@ impl Queue {
     /// Removes an operation that the hub will never be sent.
     pub fn take_back(&mut self, turn: Turn) -> Option<Box<Op>> {
         let op = self.remove(turn)?;
+        self.awaited.note(op.id, Delivery::Withdrawn);
         let spot = op.places().next().map(Place::spot);
         let own = op.taken().map(|_| op.id);
         for step in op.taken_back.iter().copied().chain(own) {
