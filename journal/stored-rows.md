@@ -20,6 +20,7 @@ It converts `C`, and version 4's `K` and `k`, and deletes `E`, `N`, `U`, `g`, `l
 `M` holds the saves that were set aside, which version 4 had in `Q` as `missing_at`, and `R` who made the steps in `T`.
 `e` holds the view's lately changed entries. The rest are in compressed pages in `a`, with their headers in `p` and a sum of both kinds in `i`.
 `V` holds the folders that show where they were, for the sake of work queued in them.
+`^` holds the readers of files that have left their names.
 Version 6 adds `y`, for the last whole versions of pinned files, and `#`, for the projects that are withheld from a data folder's next user.
 A `B` row also lists who is `behind` at its name, and whether they missed a render, a symlink or another local user's save; which process emptied the name;
 and the former folders and symlink targets whose bases it takes on (`inherited`, `leads`). Each base has how much was read, the path that it was

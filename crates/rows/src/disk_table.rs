@@ -168,6 +168,22 @@ where
     }
 }
 
+impl<const TAG: u8, G, K, L, V> DiskTable<TAG, G, (K, L), V>
+where
+    G: Serialize + DeserializeOwned,
+    K: Serialize + DeserializeOwned,
+    L: Serialize + DeserializeOwned,
+    V: Clone + PartialEq + Serialize + DeserializeOwned,
+{
+    /// The rows of a group whose keys go on with `first`. No others are read.
+    pub fn subgroup(&self, group: &G, first: &K) -> Vec<(L, V)> {
+        let mut prefix = row_key(TAG, &(group, (first, ())));
+        prefix.pop();
+        let rows = self.scan(&prefix, &prefix, usize::MAX);
+        rows.into_iter().map(|((_, (_, last)), value)| (last, value)).collect()
+    }
+}
+
 /// Carrying on without a row could overwrite a colleague's work, so the process stops instead.
 fn readable<T>(read: Result<T, impl Display>) -> T {
     read.unwrap_or_else(|error| panic!("cannot read this workstation's records: {error:#}"))

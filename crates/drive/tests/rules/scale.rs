@@ -1,5 +1,6 @@
 //! Sizes at which anything quadratic would take hours.
 
+mod bounds;
 mod pages;
 mod scans;
 mod stretches;

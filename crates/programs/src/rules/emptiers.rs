@@ -32,9 +32,7 @@ impl Judge {
 
     /// Call it for both names of a rename, and for that of a deletion.
     pub fn note_move(&mut self, spot: &Spot, op: OpId) {
-        self.bases.update_all(spot, |memory| {
-            memory.records.iter_mut().for_each(|it| _ = it.first_move.get_or_insert(op));
-        });
+        self.bases.update(spot, &[], |memory| memory.tell_of_move(op));
     }
 
     /// Whether the process has read what the last rename or deletion left at the name.
@@ -50,11 +48,14 @@ impl Judge {
     /// came after the lost ones.
     pub fn note_move_lost(&mut self, spot: &Spot) {
         let mover = self.emptier_of(spot).map(|it| Owner::Process(it.process));
+        let has_record = |mover: &Owner| {
+            self.bases.parts(spot).iter().flat_map(|it| &it.records).any(|it| it.owner == *mover)
+        };
+        let mover = mover.filter(|it| !has_record(it));
         let queued = Vec::from_iter(self.queued_at(spot).map(|it| it.id));
         self.bases.update_all(spot, |memory| {
             let is_later = |it: &Record| it.first_move.is_none_or(|op| queued.contains(&op));
             let earlier = memory.records.iter().filter(|it| !is_later(it)).map(|it| it.owner);
-            let mover = mover.filter(|mover| memory.records.iter().all(|it| it.owner != *mover));
             for owner in Vec::from_iter(earlier.chain(mover)) {
                 let behind = Behind::of(&Record::new(owner, Base::Nothing, Origin::Missing));
                 // It may have read there, so it cannot pass for one who only publishes.

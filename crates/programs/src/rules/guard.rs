@@ -11,7 +11,7 @@ use rushes_ledger::{Base, Content, Entry, FileId, OpId, Place, Purpose, Seen, Sp
 use super::bases::{Target, family};
 use super::proof::Fate;
 use super::renaming::unread_basis;
-use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::bases::{Departure, Extent, Memory, News, Origin, Owner, Record, has_loaded};
 use crate::state::behind::{Behind, Guarded};
 use crate::state::drafts::{Basis, Draft, Unread};
 use crate::state::party::Party;
@@ -47,51 +47,18 @@ impl Judge {
         let rivals = Vec::from_iter(entry.sides.iter().map(|side| side.op));
         let is_refilled = is_missed && self.last_queued_at(&spot).is_none();
         let is_shown = self.shown_at(&spot).and_then(|it| it.version()) == Some(version);
-        self.bases.update_all(&spot, |memory| {
+        self.bases.update(&spot, &[], |memory| {
             // No edit follows a rename once a colleague has filled the name again.
             if is_refilled
                 && let Some(Departure::File { version: Some(left), .. }) = memory.departure
             {
                 memory.finish_with(left);
             }
-            for record in memory.records.clone() {
-                let Some(known) = Some(Behind::of(&record)).filter(|it| it.knew != version) else {
-                    continue;
-                };
-                // If its own side is chosen, it has missed nothing that still counts.
-                let is_side = sides.contains(&known.knew) && record.had_read.is_none();
-                let was_behind = is_side && memory.catch_up(record.owner);
-                if is_missed || was_behind {
-                    memory.fall_behind(known);
-                }
-            }
-            for behind in memory.behind.iter_mut().filter(|_| is_missed) {
-                (behind.missed_render, behind.is_removed_here) = (missed_render, false);
-                (behind.missed_link, behind.is_copied) = (missed_link, false);
-                behind.missed_empty = missed_empty;
-                // How little it read of another file says nothing of this one.
-                if rivals.contains(&behind.knew) {
-                    behind.had_read = behind.had_read.max(Extent::Unknown);
-                }
-                // A rename can leave one behind with no record.
-                if memory.records.iter().all(|it| it.owner != behind.owner) {
-                    (behind.has_peeked, behind.is_local) = (false, false);
-                }
-            }
-            // A later save of this workstation's may still be on its way to the hub.
-            let is_back = |it: &mut Behind| {
-                it.knew == version
-                    && !it.is_unloaded
-                    && (is_shown || !(it.missed_user || it.is_local))
-            };
-            for back in Vec::from_iter(memory.behind.extract_if(.., is_back)) {
-                // A peek since has moved its base to a version that it must not replace.
-                let peeks = memory.records.iter_mut().filter(|it| it.had_read.is_some());
-                for peek in peeks.filter(|it| it.owner == back.owner) {
-                    (peek.base, peek.extent) = (Base::Edited(version), back.had_read);
-                    peek.had_read = None;
-                }
-            }
+            memory.tell(
+                News { version, is_missed, is_shown, missed_render, missed_link, missed_empty },
+                &sides,
+                &rivals,
+            );
             if is_missed {
                 (memory.informed, memory.saved_by) = (Vec::new(), None);
             }

@@ -117,9 +117,13 @@ impl Judge {
             self.place_of(place.folder).is_some_and(|it| self.settings().is_lock(&it.name));
         let (mut known, mut owners, mut was_used) = (Memory::default(), BTreeSet::new(), false);
         let path = PathKey::of(&self.path_of(place.folder));
-        for former in self.uninherited(formers, &place.name, path, None) {
+        let parts =
+            self.uninherited(formers, &place.name, path, None).into_iter().flat_map(|former| {
+                let parts = self.bases.parts(&spot_of(former.folder, &place.name));
+                parts.into_iter().map(move |it| (former, former.narrow(it)))
+            });
+        for (former, mut memory) in parts {
             let spot = spot_of(former.folder, &place.name);
-            let mut memory = former.narrow(self.whole_memory(&spot));
             was_used |= memory != Memory::default() || self.shown_at(&spot).is_some();
             let misses = memory.misses.iter().filter(|it| now.wall_ns < it.1 && !is_lock);
             known.misses.extend(misses.filter(|it| !owners.contains(&Owner::User(it.0))));
@@ -155,8 +159,8 @@ impl Judge {
         }
         known.records.iter_mut().for_each(|it| it.inherited_at = Some(path));
         known.behind.iter_mut().for_each(|it| it.inherited_at = Some(path));
-        if was_used {
-            self.bases.update_all(&place.spot(), |memory| {
+        for known in known.in_parts().into_iter().filter(|_| was_used) {
+            self.bases.update(&place.spot(), &known.processes(), |memory| {
                 memory.inherited = Some((formers[0].folder, path));
                 memory.inherit(now, &known, missed);
             });
@@ -192,14 +196,6 @@ impl Judge {
             counts
         };
         formers.iter().take_while(counts).map(|it| Former { path: Some(path), ..*it }).collect()
-    }
-
-    pub(crate) fn whole_memory(&mut self, spot: &Spot) -> Memory {
-        let mut whole = self.bases.get(spot, &[]);
-        if whole.has_spilled {
-            self.bases.update_all(spot, |memory| whole = memory.clone());
-        }
-        whole
     }
 
     /// Those of a folder that is to move, each with whether it is one at the path that it leaves.

@@ -56,7 +56,7 @@ impl Judge {
         let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
         let is_others = |it: &Record| it.is_apart_from(Party::of(caller));
         if saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)))
-            && self.whole_memory(&place.spot()).records.iter().any(is_others)
+            && self.bases.parts(&place.spot()).iter().flat_map(|it| &it.records).any(is_others)
         {
             let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
             self.pass_on(now, place, false, vec![lead]);
@@ -94,17 +94,22 @@ impl Judge {
 
     /// The folder that had the path of `place` may have had a link there.
     pub(crate) fn follow_former_link(&mut self, now: Now, former: FileId, place: &Place) {
-        let spot = Spot { folder: former, key: place.name.key_in(former) };
-        let link = self.file_at(&spot).and_then(|it| self.entry(it));
-        let mut leads = self.bases.get(&spot, &[]).leads;
-        leads.extend(link.into_iter().flat_map(|it| self.leads_of(it)));
+        let leads = self.leads_left_at(&Spot { folder: former, key: place.name.key_in(former) });
         if let Some(file) = self.file_at(&place.spot()).filter(|_| !leads.is_empty()) {
             leads.into_iter().for_each(|it| self.leave_lead(&place.spot(), it));
             self.follow_leads(now, file);
         }
     }
 
-    fn leave_lead(&mut self, at: &Spot, lead: Lead) {
+    /// Those that wait at a former folder's name, and those of a link there.
+    pub(super) fn leads_left_at(&self, spot: &Spot) -> Vec<Lead> {
+        let link = self.file_at(spot).and_then(|it| self.entry(it));
+        let mut leads = self.bases.get(spot, &[]).leads;
+        leads.extend(link.into_iter().flat_map(|it| self.leads_of(it)));
+        leads
+    }
+
+    pub(super) fn leave_lead(&mut self, at: &Spot, lead: Lead) {
         let has_bases = match &lead.from {
             LinkTarget::File(spot) => !self.bases.get(spot, &[]).records.is_empty(),
             LinkTarget::Folder(folder) => self.has_bases_within(*folder),
@@ -164,7 +169,13 @@ impl Judge {
         if self.shown_at(to).is_none_or(|it| !it.has_content()) {
             return self.leave_lead(to, Lead::new(LinkTarget::File(from), kind));
         }
-        let (mut known, missed) = (self.whole_memory(&from), self.colleagues_work_at(to));
+        for known in self.bases.parts(&from) {
+            self.pass_part(now, known, to, kind);
+        }
+    }
+
+    fn pass_part(&mut self, now: Now, mut known: Memory, to: &Spot, kind: LeadKind) {
+        let missed = self.colleagues_work_at(to);
         let with_users = kind == LeadKind::Here && missed.is_some();
         // A program that publishes version after version must not conflict with its user's work.
         let is_own = missed.is_none();
@@ -184,7 +195,7 @@ impl Judge {
         });
         known.behind.retain(|it| known.records.iter().any(|record| record.owner == it.owner));
         if !known.records.is_empty() {
-            self.bases.update_all(to, |memory| memory.inherit(now, &known, missed));
+            self.bases.update(to, &known.processes(), |memory| memory.inherit(now, &known, missed));
         }
     }
 

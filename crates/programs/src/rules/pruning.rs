@@ -13,11 +13,17 @@ const ROWS_PER_STEP: usize = 128;
 /// A client may come back, so at each name this many of a person's keep whole bases while they are away.
 const MAX_CLIENTS_AWAY: usize = 16;
 
+/// So many new rows of single records are worth a pass, unless the last one kept more.
+const MIN_SPILLS_TO_PRUNE: usize = 1024;
+
 /// One pass over the bases.
 #[derive(Default)]
 pub struct Pruning {
     last_name: Option<(FileId, NameKey)>,
     last_spilled: Option<(FileId, (NameKey, ProcessId))>,
+    last_departed: Option<((), FileId)>,
+    is_only_of_spilled: bool,
+    spilled_kept: usize,
     is_over: bool,
     has_ended: BTreeMap<ProcessId, bool>,
     unknown: BTreeSet<ProcessId>,
@@ -36,15 +42,27 @@ impl Pruning {
 }
 
 impl Judge {
+    /// A pass that cannot wait for the next whole one, if so many processes have come and gone that
+    /// moving a name's bases would take long.
+    pub fn urgent_pruning(&self) -> Option<Pruning> {
+        let [new, kept] = self.bases.spills;
+        (new >= kept.max(MIN_SPILLS_TO_PRUNE))
+            .then(|| Pruning { is_only_of_spilled: true, ..Pruning::default() })
+    }
+
     pub fn prune_bases(&mut self, now: Now, pruning: &mut Pruning) {
         self.bases.steps.observe(now);
-        let names = self.bases.names.page(pruning.last_name.as_ref(), ROWS_PER_STEP);
+        let rows = if pruning.is_only_of_spilled { 0 } else { ROWS_PER_STEP };
+        let names = self.bases.names.page(pruning.last_name.as_ref(), rows);
+        let departed = self.departed_readers.page(pruning.last_departed.as_ref(), rows);
         let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
         let records = names.iter().flat_map(|(_, memory)| &memory.records);
         let records = records.chain(spilled.iter().map(|(_, record)| record));
         let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
         let emptiers = names.iter().filter_map(|(_, it)| Some(Owner::Process(it.emptier?.process)));
-        let owners = records.clone().map(|record| record.owner).chain(behind).chain(emptiers);
+        let readers = departed.iter().flat_map(|(_, it)| &it.readers.records);
+        let owners =
+            records.clone().chain(readers).map(|it| it.owner).chain(behind).chain(emptiers);
         let processes = BTreeSet::from_iter(owners.filter_map(|owner| match owner {
             Owner::Process(process) => Some(process),
             Owner::User(_) => None,
@@ -56,7 +74,7 @@ impl Judge {
             return;
         }
 
-        pruning.is_over = names.is_empty() && spilled.is_empty();
+        pruning.is_over = names.is_empty() && spilled.is_empty() && departed.is_empty();
         let is_away = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
         let has_ended = |owner: Owner| is_away(owner) && !owner.is_client();
         let unstepped_ns = now.wall_ns.saturating_sub(self.bases.steps.total_ns());
@@ -84,10 +102,26 @@ impl Judge {
             pruning.last_name = Some(key);
         }
         for (key, record) in spilled {
-            if has_ended(record.owner) {
-                self.bases.spilled.remove(&key);
+            match has_ended(record.owner) {
+                true => self.bases.spilled.set(&key, None),
+                false => pruning.spilled_kept += 1,
             }
             pruning.last_spilled = Some(key);
+        }
+        for (key, mut departed) in departed {
+            let Memory { records, behind, .. } = &mut departed.readers;
+            let count = records.len();
+            records.retain(|it| !has_ended(it.owner));
+            behind.retain(|it| !has_ended(it.owner));
+            if let left = records.len()
+                && left < count
+            {
+                self.departed_readers.set(&key, (left > 0).then_some(departed));
+            }
+            pruning.last_departed = Some(key);
+        }
+        if pruning.is_over {
+            self.bases.spills = [0, pruning.spilled_kept];
         }
     }
 }

@@ -1,25 +1,24 @@
 //! Programs that have read or saved a file keep that base when a colleague renames it. Otherwise a link at the
 //! old name would lead their saves to a file that they seemed never to have known.
 
-use std::collections::BTreeMap;
-
 use rushes_ledger::{FileId, OpId, Place, Update};
+use rushes_rows::DiskTable;
+use serde::{Deserialize, Serialize};
 
 use crate::Judge;
 use crate::state::bases::{Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::state::party::Party;
 
-/// Most are deleted files, which never arrive anywhere.
-const MAX_DEPARTED: usize = 65_536;
+/// The readers of files that have left their names, and have not been seen at another. Most are deleted
+/// files, which never arrive anywhere, so these are kept and pruned as the bases are.
+pub(crate) type DepartedReaders = DiskTable<b'^', (), FileId, Departed>;
 
-/// The readers of files that have left their names, and have not been seen at another.
-#[derive(Default)]
-pub(crate) struct DepartedReaders(BTreeMap<FileId, Departed>);
-
-struct Departed {
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Departed {
     from: Place,
-    readers: Vec<(Record, Option<Behind>)>,
+    /// Their records, and which of them are behind.
+    pub readers: Memory,
     /// Whose work a version made here holds, which the hub's entry does not show: see [`Memory`].
     saved_by: Option<Party>,
     copy: Option<OpId>,
@@ -54,14 +53,14 @@ impl Judge {
     }
 
     fn note_readers(&mut self, file: FileId, from: Place) {
-        let (spot, mut readers) = (from.spot(), Vec::new());
+        let (spot, mut readers) = (from.spot(), Memory::default());
         if self.last_queued_at(&spot).is_some() || self.bases.get(&spot, &[]) == Default::default()
         {
             return;
         }
         let is_own = self.entry(file).is_none_or(|it| it.author.machine == self.machine());
         let Memory { saved_by, copy, .. } = self.bases.get(&spot, &[]);
-        self.bases.update_all(&spot, |memory| {
+        for memory in self.bases.parts(&spot) {
             let has_content = |it: &Record| match it.owner {
                 Owner::Process(_) => {
                     matches!(it.origin, Origin::Reading | Origin::Saving) && !it.is_preview
@@ -73,15 +72,14 @@ impl Judge {
                             || memory.behind_of(it.owner).is_some())
                 }
             };
-            let records = memory.records.iter().copied().filter(has_content);
-            readers.extend(records.map(|it| (it, memory.behind_of(it.owner))));
-        });
-        let departed = &mut self.departed_readers.0;
-        if !readers.is_empty()
-            && departed.insert(file, Departed { from, readers, saved_by, copy }).is_none()
-            && departed.len() > MAX_DEPARTED
-        {
-            departed.pop_first();
+            for record in memory.records.iter().copied().filter(has_content) {
+                readers.records.push(record);
+                readers.behind.extend(memory.behind_of(record.owner));
+            }
+        }
+        if !readers.records.is_empty() {
+            self.departed_readers
+                .set(&((), file), Some(Departed { from, readers, saved_by, copy }));
         }
     }
 
@@ -90,23 +88,24 @@ impl Judge {
         let Some(entry) = self.entry(file) else { return };
         let (to, is_own) = (entry.place(), entry.author.machine == self.machine());
         let version = entry.made_by;
-        let Some(departed) = self.departed_readers.0.remove(&file) else { return };
+        let Some(departed) = self.departed_readers.remove(&((), file)) else { return };
         let Departed { from, readers, saved_by, copy } = departed;
         // Anyone may replace a backup.
         let is_backup = to.name.is_backup_of(&from.name) || self.settings().is_temporary(&to.name);
-        if from.spot() != to.spot() && !is_backup {
-            self.bases.update_all(&to.spot(), |memory| {
+        let has_moved = from.spot() != to.spot() && !is_backup;
+        for readers in readers.in_parts().into_iter().filter(|_| has_moved) {
+            self.bases.update(&to.spot(), &readers.processes(), |memory| {
                 if is_own {
                     (memory.saved_by, memory.copy) = (saved_by, copy.or(memory.copy));
                 }
-                for (record, behind) in readers {
+                for &record in &readers.records {
                     // Its user's earlier save may have come this way too.
                     let is_savers = saved_by.map(|it| Owner::User(it.uid())) == Some(record.owner)
                         && record.base.version() == Some(version);
                     if is_savers || memory.records.iter().all(|it| it.owner != record.owner) {
                         memory.set(record);
                     }
-                    if let Some(behind) = behind {
+                    if let Some(behind) = readers.behind_of(record.owner) {
                         memory.put_behind(Behind { is_removed_here: false, moved: None, ..behind });
                     }
                 }

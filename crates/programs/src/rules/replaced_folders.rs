@@ -9,9 +9,9 @@ use crate::state::bases::{Departure, Memory, Owner, PathKey};
 use crate::state::drafts::Basis;
 use crate::{Caller, Judge, Now, ProcessId, Shown, spot_of, start_of};
 
-/// How many replacements of a folder a base outlasts. After that its save is one of a file that was
-/// never read, whose author is told.
-const MAX_FORMERS: usize = 256;
+/// How many former folders a name tells apart. What was known in earlier ones is kept together, in
+/// an *attic*: a folder that never existed, and that counts as the earliest to have had the name.
+const MAX_FORMERS: usize = 32;
 
 /// A folder that had a path before.
 #[derive(Clone, Copy)]
@@ -60,6 +60,7 @@ impl Judge {
         wall_ns: Option<i64>,
         mover: Option<ProcessId>,
     ) {
+        let mut dropped = Vec::new();
         self.bases.update(spot, &[], |memory| {
             let is_same = |it: &Departure| former(*it).is_some_and(|it| it.folder == folder);
             // The hub's news of a change made here must not pass for a colleague's.
@@ -67,9 +68,56 @@ impl Judge {
                 let last = memory.departure.replace(Departure::Folder { folder, wall_ns, mover });
                 memory.earlier.splice(..0, last.filter(|it| former(*it).is_some()));
                 memory.earlier.retain(|it| !is_same(it));
-                memory.earlier.truncate(MAX_FORMERS);
+                dropped = memory.earlier.split_off(memory.earlier.len().min(MAX_FORMERS));
             }
         });
+        let dropped = dropped.into_iter().filter_map(former);
+        let mut next = Vec::from_iter(dropped.map(|it| (it, spot.clone(), spot.clone())));
+        let mut seen = BTreeSet::new();
+        while let Some((former, from, to)) = next.pop() {
+            if seen.insert((from, former.folder)) && self.has_bases_within(former.folder) {
+                next.extend(self.put_in_attic(&to, former));
+            }
+        }
+    }
+
+    /// Copies what was known in a former folder of `at` to that name's attic. Returns the folders that
+    /// have been inside it, latest first, each with its name there and in the attic.
+    fn put_in_attic(&mut self, at: &Spot, former: Former) -> Vec<(Former, Spot, Spot)> {
+        let attic = at.lock_id().with_case(former.folder.case());
+        self.bases.update(at, &[], |memory| {
+            let departure = Departure::Folder { folder: attic, wall_ns: None, mover: None };
+            memory.earlier.retain(|it| *it != departure);
+            memory.earlier.push(departure);
+        });
+        if former.folder == attic {
+            return Vec::new();
+        }
+        let known = self.bases.names.group(&former.folder).into_iter().map(|it| it.0);
+        let leading = self.entries_in(former.folder).filter(|it| it.content.blocks().is_none());
+        let mut inner = Vec::new();
+        for key in BTreeSet::from_iter(known.chain(leading.map(|it| it.key()))) {
+            let [from, to] = [former.folder, attic].map(|folder| Spot { folder, key: key.clone() });
+            let shown = self.shown_at(&from);
+            for mut part in self.bases.parts(&from) {
+                former.wall_ns.filter(|_| shown.is_some()).inspect(|it| part.outlast_file(*it));
+                self.bases.update(&to, &part.processes(), |memory| {
+                    memory.take_bases(&part);
+                    memory.misses.extend(part.misses);
+                    memory.saved_by = part.saved_by.or(memory.saved_by);
+                });
+            }
+            self.leads_left_at(&from).into_iter().rev().for_each(|it| self.leave_lead(&to, it));
+            let there =
+                shown.filter(|it| it.is_folder()).map(|it| Former { folder: it.file, ..former });
+            inner.extend(
+                there
+                    .into_iter()
+                    .chain(self.departed(&from))
+                    .map(|it| (it, from.clone(), to.clone())),
+            );
+        }
+        inner
     }
 
     /// Latest first.
@@ -87,7 +135,8 @@ impl Judge {
     /// The folders other than `own` that left `place`, or had that name in a former folder `above`.
     fn formers_at(&self, above: &[Former], place: &Place, own: FileId) -> Vec<Former> {
         let all = self.departed(&place.spot()).chain(self.formers_within(above, &place.name));
-        all.filter(|it| it.folder != own).take(MAX_FORMERS).collect()
+        let mut seen = BTreeSet::from([own]);
+        all.filter(|it| seen.insert(it.folder)).collect()
     }
 
     fn formers_within(&self, above: &[Former], name: &Name) -> impl Iterator<Item = Former> {

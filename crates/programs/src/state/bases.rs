@@ -5,6 +5,7 @@
 
 mod away;
 mod clock;
+mod spilled;
 
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use self::away::Away;
 use self::clock::ClockSteps;
+use self::spilled::Meanwhile;
+pub(crate) use self::spilled::News;
 use super::behind::Behind;
 use super::party::Party;
 use crate::{Caller, NodeId, ProcessId};
@@ -75,6 +78,9 @@ pub(crate) struct Record {
     /// Only in a row of its own. Otherwise it is in [`Memory::behind`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spilled_behind: Option<Behind>,
+    /// Likewise: how many events [`Memory::meanwhile`] had counted when it got that row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spilled_after: Option<u64>,
     /// It counts as a reader for opens through which it was seen to read nothing, as `flock` makes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_opened: bool,
@@ -157,6 +163,7 @@ impl Record {
             inherited_at: None,
             uid: None,
             spilled_behind: None,
+            spilled_after: None,
             has_only_opened: false,
             has_only_appended: false,
             most_held: Extent::Most,
@@ -212,6 +219,9 @@ pub(crate) struct Memory {
     /// Some records are in [`Bases::spilled`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_spilled: bool,
+    /// What those have yet to be told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meanwhile: Option<Box<Meanwhile>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departure: Option<Departure>,
     /// The folders that left the name before that, latest first.
@@ -318,6 +328,17 @@ impl Memory {
         }
     }
 
+    /// As at one name, a miss never replaces a base, and nobody catches up.
+    pub fn take_bases(&mut self, other: &Memory) {
+        for &record in &other.records {
+            let mut own = self.records.iter().filter(|it| it.owner == record.owner);
+            if record.origin != Origin::Missing || own.all(|it| it.origin == Origin::Missing) {
+                self.set(record);
+            }
+        }
+        other.behind.iter().for_each(|it| self.put_behind(*it));
+    }
+
     /// This workstation has put a `version` at the name, or a folder. A miss is about colleagues'
     /// files, so a process that had one may replace this version, and still no other.
     pub fn note_filled(&mut self, version: Option<OpId>) {
@@ -347,6 +368,8 @@ impl Memory {
 pub(crate) struct Bases {
     pub names: DiskTable<b'B', FileId, NameKey, Memory>,
     pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
+    /// How many rows it has got, and how many it kept, at its last pruning.
+    pub spills: [usize; 2],
     /// Stored terms end that much earlier than they do by the wall clock.
     pub steps: ClockSteps,
     /// The bases that reads have begun, since the rows were last taken.
@@ -360,7 +383,13 @@ fn spilled_key(spot: &Spot, process: ProcessId) -> (FileId, (NameKey, ProcessId)
 impl Bases {
     pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
         let (names, spilled) = (DiskTable::new(disk.clone()), DiskTable::new(disk.clone()));
-        Self { names, spilled, steps: ClockSteps::default(), first_reads: Vec::new() }
+        Self {
+            names,
+            spilled,
+            spills: [0; 2],
+            steps: ClockSteps::default(),
+            first_reads: Vec::new(),
+        }
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
@@ -374,14 +403,10 @@ impl Bases {
         let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
         memory.shift_terms(self.steps.total_ns());
         processes.iter().filter(|it| it.is_client()).for_each(|it| memory.reinstate(*it));
-        for &process in processes.iter().filter(|_| memory.has_spilled) {
+        for &process in if memory.has_spilled { processes } else { &[] } {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
                 let spilled = self.spilled.get(&spilled_key(spot, process));
-                // It has missed whatever has happened to the name since, so it errs on the safe side.
-                let Some(mut record) = spilled else { continue };
-                let behind = record.spilled_behind.take();
-                memory.behind.extend(behind.map(|it| Behind { is_removed_here: true, ..it }));
-                memory.records.push(Record { outlasts_file: true, ..record });
+                spilled.into_iter().for_each(|it| memory.unspill(it));
             }
         }
         memory
@@ -395,16 +420,19 @@ impl Bases {
     ) {
         let mut memory = self.get(spot, processes);
         for &process in processes.iter().filter(|_| memory.has_spilled) {
-            self.spilled.remove(&spilled_key(spot, process));
+            let was_spilled = self.spilled.remove(&spilled_key(spot, process)).is_some();
+            self.spills[0] = self.spills[0].saturating_sub(was_spilled.into());
         }
         change(&mut memory);
         let mut excess = memory.records.len().saturating_sub(MAX_RECORDS_IN_ROW);
         memory.has_spilled |= excess > 0;
+        self.spills[0] += excess;
+        let spilled_after = memory.meanwhile.as_ref().map(|it| it.count);
         memory.records.retain(|record| match record.owner {
             Owner::Process(process) if excess > 0 => {
                 let spilled_behind =
                     memory.behind.extract_if(.., |it| it.owner == record.owner).next();
-                let record = Record { spilled_behind, ..*record };
+                let record = Record { spilled_behind, spilled_after, ..*record };
                 self.spilled.insert(spilled_key(spot, process), record);
                 excess -= 1;
                 false
@@ -422,36 +450,18 @@ impl Bases {
         }
     }
 
-    /// As [`Self::update`], with every record there is.
-    pub fn update_all(&mut self, spot: &Spot, change: impl FnOnce(&mut Memory)) {
-        let has_spilled = self.get(spot, &[]).has_spilled;
-        let spilled = if has_spilled { self.spilled.group(&spot.folder) } else { Vec::new() };
-        let here = spilled.into_iter().filter(|((key, _), _)| *key == spot.key);
-        self.update(spot, &Vec::from_iter(here.map(|((_, process), _)| process)), change);
-    }
-
     /// They stay at `from` too, as a hub that is restored may not merge the two again.
     pub fn copy_folder(&mut self, from: FileId, into: FileId) {
-        for (key, record) in self.spilled.group(&from) {
-            self.spilled.insert((into, key), record);
-        }
-        for (key, mut copied) in self.names.group(&from) {
-            copied.shift_terms(self.steps.total_ns());
-            self.update(&Spot { folder: into, key }, &[], |memory| {
-                for record in copied.records {
-                    // As at one name, a miss never replaces a base.
-                    let has_base = memory
-                        .records
-                        .iter()
-                        .any(|it| it.owner == record.owner && it.origin != Origin::Missing);
-                    if record.origin != Origin::Missing || !has_base {
-                        memory.set(record);
-                    }
-                }
-                copied.behind.into_iter().for_each(|it| memory.put_behind(it));
+        let names = self.names.group(&from).into_iter().map(|it| it.0);
+        let parts = names.flat_map(|key| {
+            let parts = self.parts(&Spot { folder: from, key: key.clone() });
+            parts.into_iter().map(move |it| (key.clone(), it))
+        });
+        for (key, copied) in Vec::from_iter(parts) {
+            self.update(&Spot { folder: into, key }, &copied.processes(), |memory| {
+                memory.take_bases(&copied);
                 memory.misses.extend(copied.misses);
                 memory.away.extend(copied.away);
-                memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);
                 memory.copy = copied.copy.or(memory.copy);
                 memory.joint_save = copied.joint_save.or(memory.joint_save);

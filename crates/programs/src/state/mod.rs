@@ -37,13 +37,15 @@ impl Programs {
     pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
         let (mut bases, loads) = (Bases::new(disk), Loads::new(disk.clone()));
         bases.steps.load(&**disk)?;
-        let (works, departed_readers, ordered_copies, vigils) = Default::default();
+        let departed_readers = DepartedReaders::uncached(disk.clone());
+        let (works, ordered_copies, vigils) = Default::default();
         Ok(Self { bases, loads, works, departed_readers, ordered_copies, vigils })
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
         self.bases.take_rows(out);
         self.loads.take_rows(out);
+        self.departed_readers.take_rows(out);
     }
 
     /// The bases that reads have begun, for `recover_first_read`.

@@ -1,0 +1,26 @@
+# Y33: Many readers of a file froze its mount, whose locks then got second holders
+
+**Found by** an independent test of release 1.
+
+**How it showed.** A hundred tasks read a folder of 1,000 files, or 20,000 short tasks read one file, and a colleague saved
+again. The readers' mount stood still for up to 62 s. Its leases lapsed, and a held `flock` was given to the colleague.
+
+**Cause.** Past 64 readers, a name's records get rows of their own. Each colleague's save read those rows for the whole
+folder, put them in one list that was searched for each record, and wrote them all back, under the drive's lock. Ended
+readers were forgotten only hourly.
+
+**Fix.**
+
+- News of a file, and a rename here, go only to the name's own row. That remembers the last event of each kind, and a
+  record is told when it is next used (`programs/src/state/bases/spilled.rs`). One function serves both cases. What the row
+  cannot remember errs towards a conflict.
+- What must really copy every record, as a colleague's rename does, reads only that name's rows, 64 at a time.
+- A thousand new rows start a pruning at once, so such a copy is of about as many records as there are live readers.
+
+**Test.** `scale::bounds::y33_*`. The first failed without the fix. The second compares an editor among 150 readers with
+one alone, and passed before too.
+
+**Tried.** Scanning only the name's rows, as first proposed, leaves each save a cost for each reader.
+
+**Cost.** A reader with its own row stays behind if its own side of a conflict is chosen, so it may conflict once more.
+A colleague's rename or folder swap still takes time in proportion to that name's readers.
