@@ -40,7 +40,14 @@ impl<T: TablesMut> Step<'_, T> {
             changed: None,
             recording: None,
         };
-        Stored { entry, history_length: 0, deleted: None, merged_into: None, kept_bytes: None }
+        Stored {
+            entry,
+            history_length: 0,
+            deleted: None,
+            merged_into: None,
+            kept_bytes: None,
+            deleted_in: None,
+        }
     }
 
     /// A history item by this operation, for [`Step::record`] to number.

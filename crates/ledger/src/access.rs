@@ -3,6 +3,7 @@
 use rushes_format::{MachineId, Role};
 
 use crate::rows::Rows;
+use crate::tree::{Lineage, Stored, Tree};
 use crate::{
     Access, Actor, Author, FileId, Invitation, InvitationId, Member, Refusal, Tables, User, keys,
 };
@@ -32,10 +33,11 @@ pub struct Caller {
     pub user: User,
     pub office: Option<String>,
     pub role: Role,
+    is_ephemeral: bool,
 }
 
 impl Caller {
-    pub fn identify(tables: &impl Tables, actor: &Actor) -> Result<Self, Refusal> {
+    pub fn identify_as_user(tables: &impl Tables, actor: &Actor) -> Result<Self, Refusal> {
         let member = member(tables, actor.machine).filter(|member| member.revoked.is_none());
         let member = member.ok_or(Refusal::NotEnrolled)?;
         let is_hub = member.role == Role::Hub;
@@ -49,7 +51,23 @@ impl Caller {
         };
         let author =
             Author { user: user.name.clone(), workstation: member.name, machine: member.id };
-        Ok(Self { author, user, office: member.office, role: member.role })
+        let is_ephemeral = member.ephemeral.is_some();
+        Ok(Self { author, user, office: member.office, role: member.role, is_ephemeral })
+    }
+
+    /// As [`Self::identify_as_user`], but an ephemeral machine is no admin: its token makes any number.
+    pub fn identify(tables: &impl Tables, actor: &Actor) -> Result<Self, Refusal> {
+        let mut caller = Self::identify_as_user(tables, actor)?;
+        if caller.is_ephemeral {
+            caller.user = caller.user.without_admin();
+        }
+        Ok(caller)
+    }
+
+    /// Whether it may see a file, which is in the trash or not, and the path that leads there.
+    pub fn sees(&self, tables: &impl Tables, above: &Lineage, stored: &Stored) -> bool {
+        self.may(Access::Viewer, above.project_of(&stored.entry))
+            && (stored.is_live() || self.may(Access::Viewer, tables.project_of_stored(stored)))
     }
 
     pub fn may(&self, access: Access, project: FileId) -> bool {
@@ -72,5 +90,14 @@ impl Caller {
 
     pub fn require_admin(&self) -> Result<(), Refusal> {
         if self.user.admin { Ok(()) } else { Err(Refusal::Forbidden) }
+    }
+}
+
+impl User {
+    /// An editor wherever they were an admin.
+    pub fn without_admin(mut self) -> Self {
+        self.all_projects |= std::mem::take(&mut self.admin);
+        self.projects.values_mut().for_each(|it| *it = Access::Editor.min(*it));
+        self
     }
 }

@@ -28,6 +28,10 @@ pub fn is_frozen(tables: &impl Tables, version: VersionId) -> bool {
 
 /// A snapshot belongs to the project that its folder is in now. Its row names the one where it was taken.
 pub fn project_of_snapshot(tables: &impl Tables, rules: Rules, snapshot: &Snapshot) -> FileId {
+    if rules >= Rules::Ninth {
+        let folder = tables.stored(snapshot.scope);
+        return folder.map_or(snapshot.project, |it| tables.project_of_stored(&it));
+    }
     let lineage = (rules >= Rules::Seventh).then(|| tables.lineage(snapshot.scope));
     lineage.and_then(|it| it.ids.first().copied()).unwrap_or(snapshot.project)
 }

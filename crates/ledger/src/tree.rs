@@ -4,13 +4,14 @@
 //! there. A trashed file is stored under its id, and remembers its last place.
 
 use rushes_format::MachineId;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::Rows;
 use crate::{Deletion, DrivePath, Entry, FileId, Name, OpId, Place, Tables, Version, keys};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Stored {
     pub entry: Entry,
     pub history_length: u64,
@@ -18,8 +19,32 @@ pub struct Stored {
     /// Only `editions` sets or reads it.
     pub merged_into: Option<FileId>,
     /// Of all its versions that have not expired. `None` until it is in its folder's tally.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub kept_bytes: Option<u64>,
+    /// The project in which it was deleted, from the ninth edition on.
+    #[serde(default)]
+    pub deleted_in: Option<FileId>,
+}
+
+/// A row's fields go by position, so only the last ones can be left out.
+impl Serialize for Stored {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_project = self.deleted_in.is_some();
+        let has_bytes = self.kept_bytes.is_some() || has_project;
+        let count = 4 + usize::from(has_bytes) + usize::from(has_project);
+        let mut row = serializer.serialize_struct("Stored", count)?;
+        row.serialize_field("entry", &self.entry)?;
+        row.serialize_field("history_length", &self.history_length)?;
+        row.serialize_field("deleted", &self.deleted)?;
+        row.serialize_field("merged_into", &self.merged_into)?;
+        if has_bytes {
+            row.serialize_field("kept_bytes", &self.kept_bytes)?;
+        }
+        if has_project {
+            row.serialize_field("deleted_in", &self.deleted_in)?;
+        }
+        row.end()
+    }
 }
 
 impl Stored {
@@ -138,6 +163,20 @@ pub trait Tree: Tables + Sized {
         lineage.ids.reverse();
         lineage.names.reverse();
         lineage
+    }
+
+    /// What is deleted stays in the project in which that happened, wherever its folder goes.
+    fn project_of_stored(&self, stored: &Stored) -> FileId {
+        stored.deleted_in.unwrap_or_else(|| {
+            let above = self.lineage(stored.entry.parent);
+            let first = stored.deleted.as_ref().and_then(|_| self.first_project(&above.ids));
+            first.unwrap_or(above.project_of(&stored.entry))
+        })
+    }
+
+    /// For the last of the folders `way`, if one of them has been in another project.
+    fn first_project(&self, way: &[FileId]) -> Option<FileId> {
+        way.iter().rev().find_map(|id| self.row(&keys::first_project(*id)))
     }
 
     fn version(&self, file: FileId, number: u64) -> Option<Version> {

@@ -159,6 +159,7 @@ pub fn requests() -> Vec<Request> {
         project: Some(FileId::ROOT),
         may_be_duplicate: true,
         abandoned: vec![op(3)],
+        replaces_folder: None,
         carries_lock: false,
         locks_name: None,
         claims_name: None,

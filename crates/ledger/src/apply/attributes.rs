@@ -25,7 +25,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let site = self.site(of.at.folder)?;
         op.caller.require(Access::Viewer, site.file_project())?;
-        let moved = || Some(self.last_at(&site, &of.at)?.file);
+        let stays_private =
+            |it: &Stored| self.would_expose(site.file_project(), self.tables.project_of_stored(it));
+        let moved = || Some(self.last_at(&site, &of.at)?.file).filter(|it| !stays_private(it));
         let stored = self.file_at(&site, &of.at.name).or_else(moved).ok_or(Refusal::NotFound)?;
         self.patch(op, stored.entry.id, Some(of.version), patch)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::folders::Site;
 use super::{Op, Step, invalid};
 use crate::limits::MAX_SIDES;
 use crate::rows::RowsMut;
@@ -39,7 +40,8 @@ pub(super) fn objection(
     late.or(outdated).or(stored.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted))
 }
 
-/// An earlier version as a new item of history. It still names its author and its operation.
+/// An earlier version as a new item of its own file's history. It still names its author and its
+/// operation. For another file, see [`Step::bring`].
 pub(super) fn shown_again(item: Version) -> Version {
     Version { kind: VersionKind::Restored(item.number), ..item }
 }
@@ -200,6 +202,18 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
+    /// Its folder has gone to another project since it was deleted, so it comes back at the top of its own.
+    fn site_left_behind(&mut self, op: &Op, deleted: &Stored) -> Result<Site, Refusal> {
+        let project = self.tables.project_of_stored(deleted);
+        op.caller.require(Access::Viewer, project)?;
+        let site = self.site(project).map_err(|_| Refusal::NotFound)?;
+        // The whole project may have been moved into that very folder.
+        match site.ancestors.contains(&deleted.entry.id) {
+            true => Ok(self.site_of(deleted)),
+            false => Ok(site),
+        }
+    }
+
     pub(super) fn restore(
         &mut self,
         op: &Op,
@@ -210,10 +224,17 @@ impl<T: TablesMut> Step<'_, T> {
         let old = self.tables.stored(file).filter(|it| it.is_live() || !self.is_in_purged(file));
         let old = old.ok_or(Refusal::NotFound)?;
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
-        let site = self.site_of(&old);
         let project = self.project(&old.entry);
         op.caller.require(Access::Viewer, project)?;
+        let site = match self.belongs_to(&old, project) {
+            true => self.site_of(&old),
+            false => self.site_left_behind(op, &old)?,
+        };
         op.caller.require(Access::Editor, site.project(id, is_folder))?;
+        // It may come back in a later project of that name, and so leave its own.
+        if self.rules >= crate::Rules::Ninth {
+            op.caller.require(Access::Editor, self.tables.project_of_stored(&old))?;
+        }
         self.require_unreserved_name(op.caller, &site.ancestors, id, &old.entry.name)
             .map_err(Refusal::Reserved)?;
         let item = self.tables.version(id, version).filter(|item| item.content.is_some());
@@ -226,6 +247,9 @@ impl<T: TablesMut> Step<'_, T> {
         if is_folder
             && let Some(twin) = self.occupant(&site, &old.entry.name)
             && twin.entry.is_folder()
+            && (self.rules < crate::Rules::Ninth
+                || site.folder() != FileId::ROOT
+                || self.gives_way(&old, &twin))
         {
             self.end_purge_by_restoring(op.caller, project, id);
             return Ok(Verdict::Committed { file: twin.entry.id });
@@ -237,6 +261,11 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale);
         }
 
+        if is_folder && !old.is_live() && self.has_other_case(&site, id) {
+            let new = self.add_folder(op, &site, id, old.entry.place(), &item.attributes);
+            self.end_purge_by_restoring(op.caller, project, id);
+            return Ok(Verdict::Committed { file: new.entry.id });
+        }
         if let Some(deletion) = old.deleted.as_ref().filter(|_| is_folder) {
             self.tables.put_row(&keys::undone_deletion(id), deletion);
         }

@@ -1,14 +1,15 @@
 //! Making and deleting folders, and finding where work lands when its folder has gone.
 
 use super::depth::too_deep;
+use super::projects::is_remade_as;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
-    Access, Attributes, Content, Cursor, Deletion, FileId, Hold, Name, NoticeKind, OpId, Place,
-    Refusal, Submission, TablesMut, User, Verdict, VersionKind, keys,
+    Access, Attributes, Content, Cursor, Deletion, Entry, FileId, Hold, Name, NoticeKind, OpId,
+    Place, Refusal, Submission, TablesMut, User, Verdict, VersionKind, keys,
 };
 
 /// How many of a kept folder's files are looked at to find whom to tell.
@@ -25,6 +26,11 @@ pub(super) struct Site {
 impl Site {
     pub fn folder(&self) -> FileId {
         self.ancestors.last().copied().unwrap_or(FileId::ROOT)
+    }
+
+    fn nearest_live(&self) -> FileId {
+        let live = &self.ancestors[..self.ancestors.len() - self.trashed.len()];
+        live.last().copied().unwrap_or(FileId::ROOT)
     }
 
     pub fn is_live(&self) -> bool {
@@ -57,8 +63,14 @@ impl<T: TablesMut> Step<'_, T> {
             .is_some_and(|project| is_purged(self.tables, *project))
     }
 
-    /// A trashed folder whose name has gone to a new folder gives way to that one. A project does
-    /// so only if the name was given by someone who may see every project.
+    /// The name must have been given by someone who may see every project, and bring no new reader.
+    pub(super) fn gives_way(&self, project: &Stored, namesake: &Stored) -> bool {
+        let id = namesake.entry.id;
+        !self.has_former_place(id)
+            && (is_remade_as(project, id) || !self.would_expose(project.entry.id, id))
+    }
+
+    /// A trashed folder whose name has gone to a new folder gives way to that one.
     fn find_site(&mut self, folder: FileId) -> Result<Site, Stop> {
         let (mut anchor, mut gone) = (folder, Vec::new());
         while anchor != FileId::ROOT {
@@ -76,7 +88,7 @@ impl<T: TablesMut> Step<'_, T> {
         while let Some(heir) =
             gone.last().and_then(|top| self.tables.child(anchor, &top.entry.name))
             && heir.entry.is_folder()
-            && (anchor != FileId::ROOT || !self.has_former_place(heir.entry.id))
+            && (anchor != FileId::ROOT || gone.last().is_some_and(|it| self.gives_way(it, &heir)))
         {
             anchor = heir.entry.id;
             gone.pop();
@@ -103,32 +115,38 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Brings the site's folders back from the trash, and tells this author and their deleters.
     pub(super) fn revive(&mut self, op: &Op, site: &Site) -> FileId {
+        let mut folder = site.nearest_live();
         for old in &site.trashed {
-            let stored = self.revive_folder(op, site, old);
+            let stored = self.revive_folder(op, site, folder, old);
+            folder = stored.entry.id;
             if let Some(deletion) = &old.deleted {
                 let users = [&*op.caller.author.user, &deletion.author.user];
                 self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::FolderKept);
             }
         }
-        site.folder()
+        folder
     }
 
     /// As [`Step::revive`], for someone who asked for it.
     pub(super) fn revive_quietly(&mut self, op: &Op, site: &Site) -> FileId {
-        for old in &site.trashed {
-            self.revive_folder(op, site, old);
-        }
-        site.folder()
+        let revive = |above, old| self.revive_folder(op, site, above, old).entry.id;
+        site.trashed.iter().fold(site.nearest_live(), revive)
     }
 
-    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Stored) -> Stored {
-        let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
+    fn revive_folder(&mut self, op: &Op, site: &Site, above: FileId, old: &Stored) -> Stored {
+        if above != FileId::ROOT && self.has_other_case(site, old.entry.id) {
+            let live = Site { ancestors: self.lineage(above).ids.clone(), trashed: Vec::new() };
+            let Entry { id, attributes, .. } = &old.entry;
+            let new = self.add_folder(op, &live, *id, old.entry.place(), attributes);
+            self.revived.push(new.entry.id);
+            return new;
+        }
         old.deleted.iter().for_each(|it| self.note_outlived(old.entry.id, it));
         let mut stored = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
         let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
         self.add_version(&mut stored, item);
-        self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
+        self.settle(op, Some(old), &mut stored, above);
         self.revived.push(stored.entry.id);
         stored
     }
@@ -177,6 +195,7 @@ impl<T: TablesMut> Step<'_, T> {
         if !is_allowed {
             return Err(Hold::Forbidden.into());
         }
+        self.require_own_name(site.folder(), &place.name)?;
         if site.ancestors.len() >= MAX_FOLDER_DEPTH {
             return Err(too_deep().into());
         }
@@ -190,10 +209,14 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.put_row(&keys::merged_by(id), &op.caller.author.user);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
-        self.add_folder(op, &site, id, place.clone(), attributes);
-        Ok(Verdict::Committed { file: id })
+        let file = self.add_folder(op, &site, id, place.clone(), attributes).entry.id;
+        if file != id {
+            self.alias(id, file);
+        }
+        Ok(Verdict::Committed { file })
     }
 
+    /// It gets another id if `id` has the case that its project used to have.
     pub(super) fn add_folder(
         &mut self,
         op: &Op,
@@ -203,6 +226,10 @@ impl<T: TablesMut> Step<'_, T> {
         attributes: &Attributes,
     ) -> Stored {
         let folder = self.revive(op, site);
+        let id = match self.has_other_case(site, id) {
+            true => self.unused_folder_id(id, site.file_project().case()),
+            false => id,
+        };
         let mut stored = self.blank(op, id, place);
         let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
         self.add_version(&mut stored, item);

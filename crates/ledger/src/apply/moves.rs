@@ -70,7 +70,7 @@ impl<T: TablesMut> Step<'_, T> {
                 };
                 let outdated = self.outdated_base_of_move(op, sent, &site, to, &seen);
                 let is_moving = self.is_at(&stored, &start, &from.at.name);
-                match (self.move_stored(op, moved, &from.at, &site, &to.name), outdated) {
+                match (self.move_stored(op, moved, &from.at, (&site, &to.name), None), outdated) {
                     (Ok(moved), Some(base)) => {
                         Ok(self.succeed(op, to, to.folder, base, false).unwrap_or(moved))
                     }
@@ -96,6 +96,12 @@ impl<T: TablesMut> Step<'_, T> {
             && (self.rules < crate::Rules::Seventh || !self.is_at(&stored, &site, &to.name))
         {
             self.note_backup(&site, &to.name, &of.at, from.version);
+        }
+        if let Err(Stop::Refused(refusal)) = &result
+            && self.rules >= crate::Rules::Ninth
+            && !op.caller.may(Access::Viewer, self.project(&stored.entry))
+        {
+            self.tell_of_lost_source(op, &start, &from.at, refusal.clone());
         }
         self.tell_if_refused(op, &stored, Some(from.version), result)
     }
@@ -160,7 +166,7 @@ impl<T: TablesMut> Step<'_, T> {
             if stored.entry.place() != *to && self.has_left_path(sent, &stored, Some(to)) {
                 return Err(Refusal::Moved.into());
             }
-            self.move_stored(op, stored.clone(), from, &site, &to.name)
+            self.move_stored(op, stored.clone(), from, (&site, &to.name), sent.replaces_folder)
         });
         self.tell_if_refused(op, &stored, None, result)
     }
@@ -176,10 +182,14 @@ impl<T: TablesMut> Step<'_, T> {
     /// What the sender saw is not to be found, so the notice is about the name that it had.
     fn tell_of_lost_source(&mut self, op: &Op, site: &Site, at: &Place, refusal: Refusal) {
         if self.rules >= crate::Rules::Seventh {
-            let id = self.file_at(site, &at.name).map_or(site.folder(), |it| it.entry.id);
-            let named = self.blank(op, id, Place { folder: site.folder(), name: at.name.clone() });
-            self.tell_sender(op, &named, NoticeKind::NotMoved(refusal));
+            self.tell_of_name(op, site, at, NoticeKind::NotMoved(refusal));
         }
+    }
+
+    pub(super) fn tell_of_name(&mut self, op: &Op, site: &Site, at: &Place, kind: NoticeKind) {
+        let id = self.file_at(site, &at.name).map_or(site.folder(), |it| it.entry.id);
+        let named = self.blank(op, id, Place { folder: site.folder(), name: at.name.clone() });
+        self.tell_sender(op, &named, kind);
     }
 
     fn tell_if_refused(
@@ -201,8 +211,8 @@ impl<T: TablesMut> Step<'_, T> {
         op: &Op,
         old: Stored,
         from: &Place,
-        site: &Site,
-        name: &Name,
+        (site, name): (&Site, &Name),
+        replaces: Option<FileId>,
     ) -> Result<Verdict, Stop> {
         let entry = &old.entry;
         op.caller.require(Access::Editor, self.project(entry))?;
@@ -230,8 +240,13 @@ impl<T: TablesMut> Step<'_, T> {
             self.require_same_case(&old, site)?;
         }
         self.require_movable(op, &old, site, name)?;
-        if self.occupant(site, name).is_some_and(|other| other.entry.id != entry.id) {
-            return Err(Refusal::NameTaken.into());
+        self.require_own_name(site.folder(), name)?;
+        if let Some(other) = self.occupant(site, name).filter(|it| it.entry.id != entry.id) {
+            let is_empty = self.tables.first::<Stored>(&keys::children(other.entry.id)).is_none();
+            if replaces != Some(other.entry.id) || !other.entry.is_folder() || !is_empty {
+                return Err(Refusal::NameTaken.into());
+            }
+            self.trash_folder(op, &other, Some(op.id))?;
         }
 
         let mut stored = old.clone();

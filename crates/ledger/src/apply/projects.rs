@@ -6,22 +6,62 @@ use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Attributes, Case, FileId, Links, OpId, Place, ProjectChange, Refusal, TablesMut, User,
-    keys,
+    Access, Attributes, Case, FileId, Links, Name, OpId, Place, ProjectChange, Refusal, Rules,
+    TablesMut, User, keys,
 };
 
+/// The names at the top of the drive that show history, snapshots and colleagues' desks.
+const DRIVES_OWN_NAMES: [&str; 3] = [".rushes-versions", ".rushes-snapshots", ".rushes-office"];
+
+fn step_of_making(project: FileId, sequence: u64) -> OpId {
+    OpId { incarnation: project.as_u128() as u64, sequence }
+}
+
+/// Whether `old` was deleted only so that it could be made again as `new`, with another case.
+pub(super) fn is_remade_as(old: &Stored, new: FileId) -> bool {
+    old.deleted.as_ref().is_some_and(|it| it.op == step_of_making(new, 1))
+}
+
 impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn require_own_name(&self, folder: FileId, name: &Name) -> Result<(), Refusal> {
+        let is_drives = || DRIVES_OWN_NAMES.iter().any(|it| it.as_bytes() == name.key().0);
+        match self.rules >= Rules::Ninth && folder == FileId::ROOT && is_drives() {
+            true => Err(invalid(format!("the name {name} belongs to the drive; choose another"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether `folder` would be in a project of another case than its own.
+    pub(super) fn has_other_case(&self, site: &Site, folder: FileId) -> bool {
+        self.rules >= Rules::Ninth
+            && site.ancestors.first().is_some_and(|it| it.case() != folder.case())
+    }
+
+    pub(super) fn unused_folder_id(&self, mut id: FileId, case: Case) -> FileId {
+        loop {
+            id = self.unused_id(id.with_case(case));
+            if id.case() == case {
+                return id;
+            }
+            let hash = blake3::hash(&id.0);
+            id = FileId(*hash.as_bytes().first_chunk().expect("a hash is longer than an id"));
+        }
+    }
+
     pub(super) fn set_project(
         &mut self,
         caller: &Caller,
         change: &ProjectChange,
     ) -> Result<(), Refusal> {
         let old = self.tables.child(FileId::ROOT, &change.name);
+        let is_hidden = |it: &Stored| !caller.may(Access::Viewer, it.entry.id);
         match &old {
+            Some(old) if self.rules >= Rules::Ninth && is_hidden(old) => caller.require_admin()?,
             Some(old) if old.entry.is_folder() => caller.require(Access::Admin, old.entry.id)?,
             Some(_) => caller.require_admin().and(Err(Refusal::NameTaken))?,
             None => caller.require_admin()?,
         }
+        self.require_own_name(FileId::ROOT, &change.name)?;
         let mut project = match old {
             Some(old) if change.case.is_none_or(|case| case == old.entry.id.case()) => old,
             old => self.make_project(caller, change, old)?,
@@ -66,7 +106,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
 
         let op = |sequence| Op {
-            id: OpId { incarnation: id.as_u128() as u64, sequence },
+            id: step_of_making(id, sequence),
             caller,
             is_late: false,
             is_stale_fork: false,
@@ -97,7 +137,11 @@ impl<T: TablesMut> Step<'_, T> {
         new.entry.author = old.entry.author.clone();
         self.store(Some(&made), new);
         for mut user in self.tables.all::<User>(keys::USERS) {
-            if let Some(access) = user.projects.remove(&from) {
+            if let Some(&access) = user.projects.get(&from) {
+                // The former has their trash and their snapshots, and their queued work names it.
+                if self.rules < Rules::Ninth {
+                    user.projects.remove(&from);
+                }
                 user.projects.insert(to, access);
                 self.put_user(user);
             }

@@ -6,7 +6,6 @@
 use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
-use super::conflicts::shown_again;
 use super::fifth_notices::is_news;
 use super::folders::Site;
 use super::{Op, Step};
@@ -163,8 +162,11 @@ impl<T: TablesMut> Step<'_, T> {
             }
             // A program that meant to replace it unread has missed nothing.
             let was_meant = base.is_unread() && base.version() == Some(old.op);
-            if !was_meant && stored.entry.sides.len() < MAX_SIDES {
-                self.add_side(op, &stored, None, shown_again(old), ConflictReason::OutdatedBase);
+            let project = self.project(&stored.entry);
+            let side = self.bring(origin.id, old.clone(), project);
+            if let Some(side) = side.filter(|_| !was_meant && stored.entry.sides.len() < MAX_SIDES)
+            {
+                self.add_side(op, &stored, None, side, ConflictReason::OutdatedBase);
             } else if self.has_fifth_notices() {
                 self.tell_of_replacement(op, &origin, &old, new);
             } else {

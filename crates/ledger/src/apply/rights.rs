@@ -1,9 +1,12 @@
 //! Queued changes in a project where their sender may not write.
 //!
 //! If the sender has lost access, they are held until it returns. If a colleague has moved their
-//! folder there, no access is coming, so they land in a folder of the same name where it was.
+//! folder there, no access is coming, so they land in a folder of the same name where it was. So they
+//! do if that project has a reader whom the one that they were meant for has not.
 
 use super::folders::Site;
+use super::projects::is_remade_as;
+use super::sources::part_of_work;
 use super::waiting::{places, subject};
 use super::{Op, Step, Stop};
 use crate::limits::MAX_FOLDER_DEPTH;
@@ -72,17 +75,27 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// A deleted project's folders lead into the one that has its name now, with their trash and
-    /// what their names last held. Only a member of both may go that way.
+    /// what their names last held. Only an editor of both may go that way.
     fn require_own_projects(&mut self, op: &Op, change: &Change) -> Result<(), Hold> {
+        let access =
+            if self.rules >= crate::Rules::Ninth { Access::Editor } else { Access::Viewer };
         for folder in places(change).map(|it| it.folder) {
             if let Some(&project) = self.lineage(folder).ids.first()
-                && !op.caller.may(Access::Viewer, project)
+                && !op.caller.may(access, project)
                 && self.may_write_in(op, folder)
+                && !self.has_only_changed_case(project)
             {
                 return Err(Hold::Forbidden);
             }
         }
         Ok(())
+    }
+
+    /// Earlier editions took its members' rights away with that.
+    fn has_only_changed_case(&mut self, project: FileId) -> bool {
+        let new = self.site(project).ok().filter(|_| self.rules >= crate::Rules::Ninth);
+        let old = self.tables.stored(project);
+        old.zip(new).is_some_and(|(old, new)| is_remade_as(&old, new.file_project()))
     }
 
     /// The sender's own move of a folder into another project may be held, refused or lost, and a
@@ -164,7 +177,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Whether work for `folder` lands where work for one of the `known` projects does. A project may
     /// have merged with its namesake, or given way to it.
-    fn leads_to_known(&mut self, folder: FileId, known: &[FileId]) -> bool {
+    pub(super) fn leads_to_known(&mut self, folder: FileId, known: &[FileId]) -> bool {
         let Ok(site) = self.site(folder) else { return true };
         known.iter().any(|id| self.site(*id).is_ok_and(|it| it.ancestors == [site.file_project()]))
     }
@@ -180,9 +193,74 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_true_folders(sent, known)?;
         self.require_meant_project(op, submission)?;
         let is_claim = matches!(sent, Change::Put(put) if put.kind == SaveKind::Exclusive);
-        if known.is_empty() || is_claim || self.is_allowed(op, sent) {
+        if known.is_empty() || is_claim {
             return Ok(None);
         }
+        if self.is_allowed(op, sent) {
+            return self.as_kept_in_project(op, sent, known);
+        }
+        let change = self.as_left_behind(op, sent, known);
+        if let Err(Stop::Refused(refusal)) = &change {
+            self.tell_by_known_path(op, submission, refusal);
+        }
+        change.map(Some)
+    }
+
+    /// For a change that its sender may make, if its folder has gone to where others would read it.
+    fn as_kept_in_project(
+        &mut self,
+        op: &Op,
+        sent: &Change,
+        known: &[FileId],
+    ) -> Result<Option<Change>, Stop> {
+        if self.rules < crate::Rules::Ninth
+            || !places(sent).any(|it| self.has_left_for_others(op, it.folder, known))
+        {
+            return Ok(None);
+        }
+        let mut change = sent.clone();
+        // What has landed in a stand-in is found there. What went with the folder is changed there.
+        let to = match &mut change {
+            Change::Put(put) => {
+                put.from.take_if(|it| self.find_source(op, it, known).is_err());
+                Some(&mut put.at)
+            }
+            Change::MakeFolder { place, .. } => Some(place),
+            Change::Move { from, to, .. } => self.find_source(op, from, known).ok().map(|()| to),
+            Change::MoveFolder { folder, to, .. } => {
+                (!self.has_left_for_others(op, *folder, known)).then_some(to)
+            }
+            Change::Clear(seen) | Change::SetAttributes { of: seen, .. } => {
+                _ = self.find_source(op, seen, known);
+                None
+            }
+            _ => None,
+        };
+        if let Some(to) = to {
+            to.folder = self.stand_in(op, to.folder, known)?;
+        }
+        Ok(Some(change))
+    }
+
+    /// What the sender deleted or renamed is out of its sight, so only its own path may be named.
+    pub(super) fn tell_by_known_path(&mut self, op: &Op, sent: &Submission, refusal: &Refusal) {
+        let kind = match &sent.operation.change {
+            _ if self.rules < crate::Rules::Ninth => return,
+            Change::Clear(_) | Change::DeleteFolder { .. } => NoticeKind::NotDeleted,
+            Change::Move { .. } | Change::MoveFolder { .. } => {
+                NoticeKind::NotMoved(refusal.clone())
+            }
+            _ => return,
+        };
+        if let Some(path) = sent.source_path.clone() {
+            let (by, part) = (&op.caller.author, part_of_work(op, sent, &kind));
+            let part = (kind == NoticeKind::NotDeleted).then_some(part);
+            self.add_notice(by, &by.user, (FileId::ROOT, path), kind, part);
+        }
+    }
+
+    /// For a change in a folder where its sender may not write.
+    fn as_left_behind(&mut self, op: &Op, sent: &Change, known: &[FileId]) -> Result<Change, Stop> {
         let mut change = sent.clone();
         match &mut change {
             Change::Put(put) => {
@@ -213,7 +291,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             _ => {}
         }
-        Ok(Some(change))
+        Ok(change)
     }
 
     /// A save that was to remove its source has left it, as the sender may no longer change that.
@@ -245,8 +323,12 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// An unknown folder is left to the change's own rule.
-    fn may_write_in(&mut self, op: &Op, folder: FileId) -> bool {
+    pub(super) fn may_write_in(&mut self, op: &Op, folder: FileId) -> bool {
         self.site(folder).ok().is_none_or(|site| op.caller.may(Access::Editor, site.file_project()))
+    }
+
+    fn takes_work(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> bool {
+        self.may_write_in(op, folder) && !self.has_left_for_others(op, folder, known)
     }
 
     /// Where the sender knew `folder`. It is held unless that was in another project, its own still.
@@ -285,7 +367,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// The folder that takes the sender's work for `folder`. It is made if need be.
     fn stand_in(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<FileId, Stop> {
-        if folder == FileId::ROOT || self.may_write_in(op, folder) {
+        if folder == FileId::ROOT || self.takes_work(op, folder, known) {
             return Ok(folder);
         }
         let Former { place, below } = self.former(op, folder, known)?;
@@ -303,15 +385,15 @@ impl<T: TablesMut> Step<'_, T> {
                 .map_err(Hold::Reserved)?;
             let attributes = Attributes { mode: 0o755, ..Attributes::default() };
             let made = self.add_folder(op, &site, id, Place { folder: above, name }, &attributes);
-            self.revived.push(id);
+            self.revived.push(made.entry.id);
             self.tell_sender(op, &made, NoticeKind::NotFollowed);
-            Ok(id)
+            Ok(made.entry.id)
         })
     }
 
     /// Has `seen` lead to where that version has landed. The rest of its folder is out of reach.
     fn find_source(&mut self, op: &Op, seen: &mut Seen, known: &[FileId]) -> Result<(), Stop> {
-        if self.may_write_in(op, seen.at.folder) {
+        if self.takes_work(op, seen.at.folder, known) {
             return Ok(());
         }
         let Former { place, below } = self.former(op, seen.at.folder, known)?;

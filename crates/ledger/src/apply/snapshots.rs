@@ -123,7 +123,13 @@ impl<T: TablesMut> Step<'_, T> {
         let item = self.tables.version(file, number).filter(|it| it.expired.is_none());
         snapshot.is_some_and(|it| {
             caller.may(Access::Viewer, self.project_of_snapshot(&it))
-                && caller.sees_frozen(self.tables, &it, file)
+                && match self.rules >= Rules::Ninth {
+                    true => caller.sees_frozen(self.tables, &it, file),
+                    false => [it.project]
+                        .iter()
+                        .chain(self.tables.lineage(file).ids.first())
+                        .any(|it| caller.may(Access::Viewer, *it)),
+                }
         }) && self.tables.get(&keys::freezer(version, id)).is_some()
             && item.is_some_and(|it| it.content.as_ref() == Some(&put.content))
     }

@@ -59,15 +59,19 @@ impl<T: TablesMut> Step<'_, T> {
         kind: NoticeKind,
     ) {
         let (by, entry) = (&op.caller.author, &about.entry);
-        let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
-        let kinds_bit = match kind {
-            NoticeKind::NotDeleted => 1 << 63,
-            NoticeKind::MovedNewer => 1 << 61,
-            NoticeKind::StayedBehind => 1 << 60,
-            _ => 1 << 62,
-        };
-        let work = OpId { sequence: work.sequence ^ kinds_bit, ..work };
-        let part = Some(PartOfWork { work, committed: crate::Time::ZERO });
+        let part = Some(part_of_work(op, sent, &kind));
         self.notify_of_part(by, &[&by.user], entry, kind, part);
     }
+}
+
+pub(super) fn part_of_work(op: &Op, sent: &Submission, kind: &NoticeKind) -> PartOfWork {
+    let work = sent.proof.work.unwrap_or(OpId { sequence: 0, ..op.id });
+    let kinds_bit = match kind {
+        NoticeKind::NotDeleted => 1 << 63,
+        NoticeKind::MovedNewer => 1 << 61,
+        NoticeKind::StayedBehind => 1 << 60,
+        _ => 1 << 62,
+    };
+    let work = OpId { sequence: work.sequence ^ kinds_bit, ..work };
+    PartOfWork { work, committed: crate::Time::ZERO }
 }

@@ -89,7 +89,10 @@ impl<T: TablesMut> Step<'_, T> {
     /// another folder has left no trace of that at its old name, where it still counts as deleted.
     pub(super) fn deletion_unseen(&self, op: &Op, last: &Last, put: &Put) -> Option<Deletion> {
         let entry = &last.file.entry;
-        let project = self.tables.lineage(entry.parent).project_of(entry);
+        let project = match self.rules >= crate::Rules::Ninth {
+            true => self.tables.project_of_stored(&last.file),
+            false => self.tables.lineage(entry.parent).project_of(entry),
+        };
         if last.is_emptied_by(op) || !op.caller.may(Access::Viewer, project) {
             return None;
         }

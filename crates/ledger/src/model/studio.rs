@@ -224,7 +224,9 @@ pub enum NoticeKind {
     /// About a folder.
     #[error("is being rendered again by someone else; your frames stay in `rushes history`")]
     Rerendered,
-    #[error("holds your work, as the original has been moved to a project where you may not write")]
+    #[error(
+        "holds your work, as the original has been moved to a project that has other members, or where you may not write"
+    )]
     NotFollowed,
     #[error("was copied here and not moved, as you may no longer change where it came from")]
     SourceKept,

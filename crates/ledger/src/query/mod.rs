@@ -232,7 +232,7 @@ struct View<'a, T> {
 impl<T: Tables> View<'_, T> {
     fn locate(&self, stored: Stored) -> Option<Located> {
         let lineage = self.tables.lineage(stored.entry.parent);
-        self.caller.may(Access::Viewer, lineage.project_of(&stored.entry)).then(|| Located {
+        self.caller.sees(self.tables, &lineage, &stored).then(|| Located {
             path: lineage.path_of(&stored.entry),
             entry: stored.entry,
             deleted: stored.deleted,

@@ -20,8 +20,10 @@ impl Caller {
         snapshot: &Snapshot,
         file: FileId,
     ) -> bool {
-        let may_view = |project: &FileId| self.may(Access::Viewer, *project);
-        may_view(&snapshot.project) || tables.lineage(file).ids.first().is_some_and(may_view)
+        self.may(Access::Viewer, snapshot.project)
+            || tables
+                .stored(file)
+                .is_some_and(|it| self.sees(tables, &tables.lineage(it.entry.parent), &it))
     }
 }
 

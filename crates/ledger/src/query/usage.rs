@@ -70,7 +70,7 @@ impl<T: Tables> View<'_, T> {
     ) -> Result<Page<FolderUsage>, Refusal> {
         let folder = self.start(folder)?;
         Ok(self.tallies_in(folder, from).filter_map(|(id, tally)| {
-            let stored = self.tables.stored(id).filter(|_| self.sees_in(folder, id))?;
+            let stored = self.tables.stored(id).filter(|_| self.sees(id))?;
             let quota = tally.quota().filter(|_| folder == FileId::ROOT);
             let (is_deleted, name) = (!stored.is_live(), stored.entry.name);
             let (created, Tally { usage, changed, .. }) = (stored.entry.committed, tally);

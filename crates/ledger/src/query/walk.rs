@@ -101,7 +101,7 @@ fn enter(stack: &mut Vec<Frame>, folder: FileId, reach: Reach) {
 }
 
 /// The frame's next stored file, and the cursor just after it. Stale trash marks are passed over, and so
-/// is what the asker may not see in the root, whose names would otherwise show in the cursor.
+/// is what the asker may not see in the root or the trash, whose names would otherwise show in the cursor.
 fn step<T: Tables>(view: &View<T>, frame: &Frame) -> Option<(Stored, Cursor)> {
     let prefix = if frame.in_trash { keys::trash_in } else { keys::children }(frame.folder);
     let mut from = [&prefix, &frame.from.0[..]].concat();
@@ -119,9 +119,9 @@ fn step<T: Tables>(view: &View<T>, frame: &Frame) -> Option<(Stored, Cursor)> {
             true => view.tables.stored(decode(&row)).filter(is_marked),
             false => Some(decode(&row)),
         };
-        if let Some(stored) =
-            stored.filter(|it| frame.folder != FileId::ROOT || view.sees(it.entry.id))
-        {
+        let is_seen =
+            |it: &Stored| (frame.folder != FileId::ROOT && it.is_live()) || view.sees(it.entry.id);
+        if let Some(stored) = stored.filter(is_seen) {
             return Some((stored, Cursor(ByteBuf::from(&from[prefix.len()..]))));
         }
     }

@@ -34,7 +34,7 @@ fn n8_case_is_chosen_while_a_project_is_empty_and_its_other_settings_stay() {
     let Ok(Answer::Rights(rights)) = studio.ask(old.author.machine, Query::Rights) else {
         panic!("no rights")
     };
-    assert_eq!(rights.projects, [(new.id, Access::Admin)].into());
+    assert_eq!(rights.projects, [(old.id, Access::Admin), (new.id, Access::Admin)].into());
     let Ok(Answer::Usage(usage)) = studio.ask(HUB, Query::Usage(new.id)) else {
         panic!("no usage")
     };

@@ -1,0 +1,80 @@
+//! Content enters another project only when a member moves or copies that very content there.
+//!
+//! What a name remembers travels with its folder, and a path can lead into any project. So neither
+//! is evidence of a project, and each rule that goes by one asks here before it uses what it found.
+
+use super::conflicts::shown_again;
+use super::{Op, Step};
+use crate::rows::{Rows, RowsMut};
+use crate::tenure::is_purged;
+use crate::tree::{Stored, Tree};
+use crate::{Entry, FileId, Rules, TablesMut, User, Version, keys};
+
+impl<T: TablesMut> Step<'_, T> {
+    /// Whether a change in `project` may take from the history of `file`, or add to it.
+    pub(super) fn belongs_to(&self, file: &Stored, project: FileId) -> bool {
+        self.rules < Rules::Ninth || self.tables.project_of_stored(file) == project
+    }
+
+    /// The only way for a version of the file `origin` into another file, which is in `project`.
+    pub(super) fn bring(&self, origin: FileId, item: Version, project: FileId) -> Option<Version> {
+        let is_admitted = self.rules < Rules::Ninth
+            || self.tables.stored(origin).is_some_and(|it| self.belongs_to(&it, project));
+        is_admitted.then(|| shown_again(item))
+    }
+
+    /// Whether work that was meant for the project `from` would get a new reader in `to`. It follows
+    /// a colleague's rename only if not.
+    pub(super) fn would_expose(&self, from: FileId, to: FileId) -> bool {
+        !self.new_readers(from, to).is_empty()
+    }
+
+    fn new_readers(&self, from: FileId, to: FileId) -> Vec<User> {
+        let differ = self.rules >= Rules::Ninth && from != to;
+        let mut users: Vec<User> = if differ { self.tables.all(keys::USERS) } else { Vec::new() };
+        users.retain(|it| it.access(to).is_some() && it.access(from).is_none());
+        users
+    }
+
+    /// The same, for work whose sender knew `folder` to be under the folders `known`.
+    pub(super) fn has_left_for_others(
+        &mut self,
+        op: &Op,
+        folder: FileId,
+        known: &[FileId],
+    ) -> bool {
+        let Some(&to) = self.lineage(folder).ids.first() else { return false };
+        let is_project = |id: FileId| self.tables.lineage(id).ids == [id];
+        !known.contains(&to)
+            && known.iter().any(|&from| {
+                is_project(from)
+                    && !is_purged(self.tables, from)
+                    && self.new_readers(from, to).iter().any(|it| it.name != op.caller.user.name)
+            })
+            && self.may_write_in(op, folder)
+            && !self.leads_to_known(folder, known)
+    }
+
+    /// `new` as it is to be stored, if it is going to the trash.
+    pub(super) fn as_deleted_here(&mut self, old: Option<&Stored>, new: &Stored) -> Option<Stored> {
+        (self.rules >= Rules::Ninth && !new.is_live() && new.deleted_in.is_none()).then_some(())?;
+        let project = match old.filter(|it| !it.is_live()) {
+            Some(old) => self.tables.project_of_stored(old),
+            None => self.project(&new.entry),
+        };
+        Some(Stored { deleted_in: Some(project), ..new.clone() })
+    }
+
+    /// A folder is about to move. What earlier editions deleted in it does not name its project.
+    pub(super) fn note_first_project(&mut self, old: &Entry, new: &Entry) {
+        if self.rules >= Rules::Ninth && old.parent != new.parent {
+            let [before, after] = [old, new].map(|it| {
+                let way = [&self.lineage(it.parent).ids[..], &[it.id]].concat();
+                self.tables.first_project(&way).unwrap_or(way[0])
+            });
+            if before != after {
+                self.tables.put_row(&keys::first_project(old.id), &before);
+            }
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Nothing leaves a project, unless a member moves that very thing. The guest has only `/film`.
+
+mod random;
+
+use std::collections::BTreeSet;
+
+use crate::outsiders::{GUEST, with_guest_editor};
+use crate::support::*;
+
+const SECRET: u8 = 77;
+
+/// With the project `/closed`, and its folder `cut`.
+fn studio() -> (Studio, FileId, Entry) {
+    let mut studio = with_guest_editor();
+    let closed = studio.folder(A, FileId::ROOT, "closed").id;
+    let cut = studio.folder(A, closed, "cut");
+    (studio, closed, cut)
+}
+
+fn files(studio: &Studio, by: MachineId, question: Query) -> Vec<Located> {
+    let Ok(Answer::Files(Page { items, next: None })) = studio.ask(by, question) else { panic!() };
+    items
+}
+
+/// The files that any listing shows the guest, and the tags of all their versions.
+fn in_guests_reach(studio: &Studio) -> (BTreeSet<FileId>, BTreeSet<u8>) {
+    let (under, from) = (FileId::ROOT, Cursor::default);
+    let questions = [
+        Query::Tree { under, from: from() },
+        Query::Trash { under, from: from() },
+        Query::LastInTrash { under, from: from() },
+        Query::FilesById { under, from: from() },
+    ];
+    let found = questions.into_iter().flat_map(|it| files(studio, GUEST, it));
+    let ids = BTreeSet::from_iter(found.map(|it| it.entry.id));
+    let tags = ids.iter().flat_map(|it| tags_of(studio, *it)).collect();
+    (ids, tags)
+}
+
+fn tags_of(studio: &Studio, file: FileId) -> Vec<u8> {
+    let contents = studio.history(file).into_iter().flatten();
+    contents.filter_map(|it| Some(it.blocks()?.root.0[0])).collect()
+}
+
+fn assert_private(studio: &Studio) {
+    assert!(!in_guests_reach(studio).1.contains(&SECRET));
+}
+
+/// The folders from the root down to `folder`, and its path.
+fn way_to(studio: &Studio, folder: FileId) -> (Vec<FileId>, DrivePath) {
+    let parent = |it: &FileId| (*it != FileId::ROOT).then(|| studio.file(*it).entry.parent);
+    let mut ids = Vec::from_iter(std::iter::successors(Some(folder), parent));
+    ids.reverse();
+    let names = ids[1..].iter().map(|it| studio.file(*it).entry.name).collect();
+    (ids, DrivePath(names))
+}
+
+/// As a workstation queues it, with what it knows of the tree now.
+fn queued(studio: &mut Studio, change: impl Into<Change>) -> Submission {
+    let mut sent = studio.submission(change);
+    let (from, to) = match &sent.operation.change {
+        Change::Put(put) => (put.from.as_ref().map(|it| it.at.clone()), Some(put.at.clone())),
+        Change::Move { from: Seen { at: from, .. }, to, .. }
+        | Change::MoveFolder { from, to, .. } => (Some(from.clone()), Some(to.clone())),
+        Change::Clear(seen) => (Some(seen.at.clone()), None),
+        Change::DeleteFolder { folder, .. } => (Some(studio.file(*folder).entry.place()), None),
+        Change::MakeFolder { place: at, .. } | Change::Succeed { at, .. } => {
+            (None, Some(at.clone()))
+        }
+        _ => (None, None),
+    };
+    if let Some(from) = from {
+        let (ids, mut path) = way_to(studio, from.folder);
+        path.0.push(from.name);
+        sent.ancestors.extend(ids);
+        sent.source_path = Some(path);
+    }
+    if let Some(to) = to {
+        let (ids, path) = way_to(studio, to.folder);
+        sent.ancestors.extend(ids);
+        sent.folder_path = matches!(sent.operation.change, Change::Put(_)).then_some(path);
+    }
+    sent
+}
+
+#[test]
+fn y4_an_outdated_save_conflicts_without_the_version_that_is_in_another_project() {
+    let (mut studio, closed, _) = studio();
+    let old = studio.folder(B, studio.project, "old");
+    let notes = studio.create(B, old.id, "notes", 1);
+    studio.commit(B, rename_of(&old, closed, "old"));
+    studio.commit(B, save_of(&notes, SECRET));
+    let new = studio.folder(B, studio.project, "old");
+    let (base, replaced) = (Base::Refilled(notes.made_by), Some(old.id));
+    let save = Put { base, replaced, ..studio.creation(new.id, "notes", 2) };
+    assert_eq!(sides(&studio.conflict(A, save)), [Some(bytes(2))]);
+    assert_private(&studio);
+}
+
+#[test]
+fn y4_what_a_name_held_in_a_closed_project_is_nothing_to_an_outsiders_save() {
+    let (mut studio, closed, cut) = studio();
+    let own = studio.create(GUEST, studio.project, "notes", 1);
+    let private = studio.create(B, cut.id, "notes", SECRET);
+    studio.commit(B, rename_of(&private, closed, "private"));
+    studio.commit(B, rename_of(&cut, studio.project, "cut"));
+    let save = Put { base: Base::Refilled(own.made_by), ..studio.creation(cut.id, "notes", 2) };
+    studio.commit(GUEST, save);
+    assert_private(&studio);
+}
+
+#[test]
+fn y4_a_version_that_the_saver_moved_away_is_no_side_in_another_project() {
+    let (mut studio, closed, cut) = studio();
+    let first = studio.create(A, cut.id, "notes", 1);
+    let private = studio.commit(B, save_of(&first, SECRET));
+    studio.commit(A, rename_of(&private, closed, "kept"));
+    studio.create(B, cut.id, "notes", 3);
+    studio.commit(A, rename_of(&cut, studio.project, "cut"));
+    studio.conflict(A, save_of(&first, 4));
+    assert_private(&studio);
+}
+
+#[test]
+fn y4_an_unfinished_save_and_a_succession_stay_in_their_projects() {
+    let (mut studio, _, cut) = studio();
+    let out = studio.create(A, cut.id, "out", 1);
+    studio.commit(A, rename_of(&out, studio.project, "trailer"));
+    let half = Put { kind: SaveKind::Unfinished, ..studio.creation(cut.id, "out", SECRET) };
+    let Ok(Verdict::Kept { file, .. }) = studio.attempt(A, half) else { panic!("it is lost") };
+    assert_eq!(tags_of(&studio, file), [SECRET]);
+
+    let first = studio.create(A, cut.id, "edit", 2);
+    studio.commit(B, save_of(&first, SECRET));
+    let at = studio.create(A, studio.project, "edit", 3).place();
+    studio.commit(A, Change::Succeed { at, replaced: cut.id, base: first.made_by });
+    assert_private(&studio);
+    assert_ne!(studio.notices(B), []);
+}
+
+#[test]
+fn y4_queued_work_follows_a_colleagues_move_only_to_where_it_gets_no_new_reader() {
+    for (moves_folder, is_exposed) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut studio, closed, cut) = studio();
+        let other = studio.folder(A, FileId::ROOT, "other").id;
+        let notes = studio.create(A, cut.id, "notes", 1);
+        let save = queued(&mut studio, save_of(&notes, SECRET));
+        let to = if is_exposed { studio.project } else { other };
+        studio.commit(B, rename_of(if moves_folder { &cut } else { &notes }, to, "moved"));
+        let Ok(Verdict::Committed { file }) = studio.resend(A, &save) else { panic!() };
+        assert_eq!(way_to(&studio, file).0[1], if is_exposed { closed } else { other });
+        assert_eq!(studio.notices(A).contains(&NoticeKind::NotFollowed), is_exposed);
+        assert_private(&studio);
+    }
+}
+
+#[test]
+fn y4_a_project_that_has_taken_anothers_name_gets_none_of_its_queued_work() {
+    for is_deleted in [false, true] {
+        let (mut studio, closed, cut) = studio();
+        let notes = studio.create(A, closed, "notes", 1);
+        let save = queued(&mut studio, save_of(&notes, SECRET));
+        studio.create(A, studio.project, "notes", 2);
+        let [closed, film] = [closed, studio.project].map(|it| studio.file(it).entry);
+        match is_deleted {
+            true => {
+                [&notes, &cut, &closed].iter().for_each(|it| _ = studio.commit(A, delete_of(it)))
+            }
+            false => _ = studio.commit(A, rename_of(&closed, FileId::ROOT, "former")),
+        }
+        studio.commit(A, rename_of(&film, FileId::ROOT, "closed"));
+        let file = studio.resend(B, &save).unwrap().file().unwrap();
+        assert!(tags_of(&studio, file).contains(&SECRET));
+        assert_private(&studio);
+    }
+}
+
+#[test]
+fn y6_what_was_deleted_stays_in_its_project_whichever_edition_deleted_it() {
+    for rules in [Rules::Eighth, Rules::LATEST] {
+        let (mut studio, closed, cut) = studio();
+        let inner = studio.folder(A, cut.id, "inner");
+        let pay = studio.create(A, inner.id, "pay", SECRET);
+        let fees = studio.folder(A, cut.id, "fees");
+        studio.rules = rules;
+        [&pay, &fees].iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+        studio.rules = Rules::LATEST;
+        studio.commit(A, rename_of(&cut, studio.project, "cut"));
+        studio.commit(GUEST, rename_of(&inner, studio.project, "inner"));
+
+        assert!(!in_guests_reach(&studio).0.contains(&fees.id));
+        assert_eq!(studio.ask(GUEST, Query::File(pay.id)), Err(Refusal::NotFound));
+        let restore = Change::Restore { file: pay.id, version: 1, base: None };
+        assert_eq!(studio.refusal(GUEST, restore.clone()), Refusal::NotFound);
+        let refill =
+            Put { base: Base::Refilled(pay.made_by), ..studio.creation(inner.id, "pay", 2) };
+        let refill = studio.commit(A, refill);
+        studio.commit(A, delete_of(&refill));
+        assert!(in_guests_reach(&studio).1.contains(&2));
+        assert_eq!(studio.commit(A, restore).parent, closed);
+        assert_private(&studio);
+    }
+}
+
+#[test]
+fn a42_a_folder_in_the_way_goes_only_with_the_move() {
+    for is_refused in [false, true] {
+        let (mut studio, _, cut) = studio();
+        let empty = studio.folder(A, studio.project, "final");
+        let sent = queued(&mut studio, rename_of(&cut, empty.parent, "final"));
+        is_refused.then(|| studio.commit(B, rename_of(&cut, cut.parent, "other")));
+        let verdict = studio.resend(A, &Submission { replaces_folder: Some(empty.id), ..sent });
+        assert_eq!(matches!(verdict, Ok(Verdict::Refused(_))), is_refused);
+        assert_eq!(studio.file(empty.id).deleted.is_none(), is_refused);
+    }
+}
+
+#[test]
+fn y13_a_rename_or_deletion_of_what_has_left_is_told_by_the_path_that_was_known() {
+    for moves_folder in [false, true] {
+        let (mut studio, closed, _) = studio();
+        let shots = studio.folder(A, studio.project, "shots");
+        let [take, draft] = ["take", "draft"].map(|it| studio.create(GUEST, shots.id, it, 1));
+        let sent = [rename_of(&take, shots.id, "approved"), delete_of(&draft)];
+        let sent = sent.map(|it| queued(&mut studio, it));
+        for entry in if moves_folder { vec![&shots] } else { vec![&take, &draft] } {
+            studio.commit(B, rename_of(entry, closed, &format!("secret {}", entry.name)));
+        }
+        studio.submit(GUEST, &sent);
+        let Ok(Answer::Notices(all)) = studio.ask(GUEST, Query::Notices { after: 0 }) else {
+            panic!()
+        };
+        let paths = Vec::from_iter(all.iter().map(|it| it.path.to_string()));
+        assert_eq!(paths, ["/film/shots/take", "/film/shots/draft"]);
+    }
+}
+
+fn set_project(studio: &mut Studio, by: MachineId, project: &str, case: Option<Case>) -> Reply {
+    let (new_id, links) = (studio.new_id(), Some(Links::Copy));
+    studio
+        .manage(by, Action::SetProject(ProjectChange { name: name(project), new_id, case, links }))
+}
+
+#[test]
+fn y11_an_outsider_gets_one_answer_for_every_name_and_no_project_takes_the_drives_own() {
+    let (mut studio, ..) = studio();
+    let [hidden, absent] = ["closed", "none"].map(|it| set_project(&mut studio, GUEST, it, None));
+    assert_eq!(hidden, absent);
+    for own in [".rushes-snapshots", ".Rushes-Versions", ".rushes-office"] {
+        let reply = set_project(&mut studio, HUB, own, None);
+        assert!(matches!(reply, Reply::Refused(Refusal::Invalid(_))), "{own}");
+    }
+}
+
+#[test]
+fn y12_after_a_change_of_case_a_members_work_commits_and_every_folder_has_the_new_case() {
+    for rules in [Rules::Eighth, Rules::LATEST] {
+        let mut studio = with_guest_editor();
+        let old = studio.project;
+        let [lib, bin] = ["lib", "bin"].map(|it| studio.folder(A, old, it));
+        let in_bin = studio.creation(bin.id, "x", 1);
+        let sent = [studio.making(old, "new").1, in_bin.into()].map(|it| queued(&mut studio, it));
+        [&lib, &bin].iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+        studio.rules = rules;
+        assert_eq!(set_project(&mut studio, HUB, "film", Some(Case::Sensitive)), Reply::Done);
+        studio.rules = Rules::LATEST;
+
+        let by = if rules == Rules::LATEST { GUEST } else { A };
+        studio.commit(by, Change::Restore { file: lib.id, version: 1, base: None });
+        sent.iter().for_each(|it| _ = studio.resend(GUEST, it).unwrap());
+        let all =
+            files(&studio, GUEST, Query::Tree { under: FileId::ROOT, from: Cursor::default() });
+        let paths = Vec::from_iter(all.iter().map(|it| it.path.to_string()));
+        assert_eq!(paths, ["/film", "/film/bin", "/film/bin/x", "/film/lib", "/film/new"]);
+        assert!(
+            all.iter().all(|it| !it.entry.is_folder() || it.entry.id.case() == Case::Sensitive)
+        );
+    }
+}
+
+#[test]
+fn y9_an_ephemeral_machine_of_an_admin_is_only_an_editor() {
+    let (mut studio, node) = (Studio::new(), MachineId(30));
+    let user = || "boss".to_owned();
+    studio.manage(HUB, Action::SetUser { user: user(), admin: Some(true), all_projects: None });
+    let token = Invitation { user: Some(user()), ephemeral: Some(HOUR), ..invitation(5) };
+    studio.manage(HUB, Action::Invite(token.clone()));
+    studio.join(token.id, node, "node");
+    studio.create(node, studio.project, "frame", 1);
+    let refused = Reply::Refused(Refusal::Forbidden);
+    assert_eq!(studio.manage(node, Action::Invite(invitation(6))), refused);
+    assert_eq!(studio.ask(node, Query::Audit { after: 0 }), Err(Refusal::Forbidden));
+}
+
+#[test]
+fn z42_a_viewer_of_a_deleted_project_restores_nothing_into_its_namesake() {
+    let (mut studio, closed, cut) = studio();
+    let contract = studio.create(A, closed, "contract", SECRET);
+    crate::outsiders::grant(&mut studio, closed, Some(Access::Viewer));
+    for entry in [&contract, &cut, &studio.file(closed).entry] {
+        studio.commit(A, delete_of(entry));
+    }
+    let namesake = studio.folder(A, FileId::ROOT, "closed").id;
+    crate::outsiders::grant(&mut studio, namesake, Some(Access::Editor));
+    let restore = Change::Restore { file: contract.id, version: 1, base: None };
+    assert_eq!(studio.refusal(GUEST, restore), Refusal::Forbidden);
+    let (_, making) = studio.making(cut.id, "anything");
+    assert_eq!(studio.attempt(GUEST, making), Err(Hold::Forbidden));
+}
+
+#[test]
+fn z47_a_deleted_project_comes_back_as_itself_if_its_namesake_has_other_readers() {
+    let (mut studio, closed, cut) = studio();
+    let contract = studio.create(A, closed, "contract", SECRET);
+    for entry in [&contract, &cut, &studio.file(closed).entry] {
+        studio.commit(A, delete_of(entry));
+    }
+    let namesake = studio.folder(A, FileId::ROOT, "closed").id;
+    crate::outsiders::grant(&mut studio, namesake, Some(Access::Viewer));
+    for file in [closed, contract.id] {
+        assert_eq!(studio.commit(A, Change::Restore { file, version: 1, base: None }).id, file);
+    }
+    assert_private(&studio);
+}
