@@ -89,6 +89,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [The corner cases of saving](corner-cases.md)
 - [Slow saves that meet other people's files](slow-saves.md)
 - [Silence needs proof](silence-needs-proof.md)
+- [A save's content decides whether it is outdated](content-is-evidence.md)
 - [One room for guesses](one-room-for-guesses.md)
 - [No replacing without inspection](no-replacing-without-inspection.md)
 - [One barrier for locks and markers](one-barrier.md)

@@ -1,4 +1,4 @@
-# O119: a draft that was begun unread replaces that version once a resolve has brought it back (open)
+# O119: a draft that was begun unread replaces that version once a resolve has brought it back
 
 **Seen.** `calls` 510124875. A program began to replace a colleague's version unread. While it was open, its user came to know the name by later versions. A resolve then
 chose the first version again, and the save replaced it with a notice and no conflict. It stays in history.
@@ -11,3 +11,6 @@ chose the first version again, and the save replaced it with a notice and no con
 but it would also change how an unread save meets a colleague's deletion.
 
 **Test.** `come_back::known_bug_o119_*`.
+
+**Fixed in release 2.** Before a draft that was begun unread is saved, it is asked whether its user has since read a colleague's later version. If so it has no base.
+Such a save conflicted already unless the hub came back to the first version, so nothing else changes. The test is now `come_back::o119_*`.

@@ -11,3 +11,12 @@
 **Test.** `clients::o176_*` in `drive`.
 
 **Left.** A miss of a folder on the way still ends when anyone makes that folder in the same mount. This was read in the code, and not tried.
+
+## A folder that was found missing
+
+An independent test of release 1 showed that. Making a folder, or renaming one into place, now ends only its own party's misses.
+That alone would not do: the person's record of the laptop's save was asked before the desktop's miss of the folder. A client's own miss of a folder on the way now comes first.
+
+**Test.** `clients::o176_so_does_a_miss_of_a_folder_*`.
+
+**Cost.** A client that once missed a folder conflicts when it overwrites a file there unread. `mkdir` now finds out who is calling.

@@ -13,3 +13,5 @@
 **Cost.** The row of a name that very many clients read grows by up to 1,024 short entries.
 
 **Left.** A base is still forgotten after that many later clients at its name: `known_bug_o177_*`. A shortened base does not follow a rename.
+
+**Since release 2.** A name that has forgotten a client remembers that it has. A client that seems new there must then load the file before it replaces it, or it conflicts. The test is `pruning::o177_once_*`.

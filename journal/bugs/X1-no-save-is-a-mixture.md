@@ -50,3 +50,14 @@ is refused until it reads half. Nothing is lost. Mending it needs that count in 
 | Say what the side is | Chosen. It holds what the program saw in its memory, and what a local disk would have made the file |
 
 The user is now told that their side is a mixture, and to save again under another name. The test is `mixtures::x1_a_mixture_that_a_mapping_*`.
+
+## A lock excused every write in place
+
+**Found by** an independent test of release 1. A program that loaded a file, and locked it after a colleague's save, could patch that version unread, and its side was nobody's work.
+Over SMB, another program's peek made such a mixture the version.
+
+**Fix.** A lock excuses only a handle that has read under it. The mount reports the first read after an exclusive lock even if the handle had read before, since reads are otherwise reported only as they double.
+
+**Test.** `mixtures::x1_a_lock_excuses_only_*`, which replaces a case that asserted the old outcome.
+
+**Cost.** A process that wrote or read all of an older version, and patches under a lock without reading, gets ESTALE. Each exclusive lock but SQLite's costs one more report of a read.

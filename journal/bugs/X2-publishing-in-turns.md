@@ -31,3 +31,13 @@ It covers a file, a folder that is made again, and a ready folder that is rename
 Letting any process of the user refill what another had moved was tried, and four tests failed: `o9_a_folder_that_is_copied_back_*`, `c5_a_refill_after_a_restart_*`, `o68_a_new_folder_is_listed_*` and this rule's own.
 `mv cut old; cp -r ~/cut cut` with an outdated copy makes the same calls as a publishing script, and would become the current version. So that stays a conflict.
 Asking for a common parent does not help, as a person's shell is one.
+
+## `cp --backup`
+
+**Found by** an independent test of release 1. `cp --backup`, `mv -b` and `install -b` move the file aside and fill its name from one process, so an outdated copy passed for a publisher and became current.
+
+**Fix.** The rule no longer covers one file that goes to a backup's name, unless that ends in a number, as a rotated log's does.
+
+**Test.** `publishing::x2_a_copy_that_makes_a_backup_*`. The way through `.bak` in `x2_each_turn_commits_*` asserted the old outcome, and now goes through `.1`.
+
+**Cost.** People who publish one file in turns, unread, by way of `f.bak` get conflicts. A suffix that is no backup's, such as `cp -b -S .sav`, still passes for a publisher's.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rushes_format::MachineId;
-use rushes_ledger::{DrivePath, Entry, FileId, OpId, Place, Proof, Spot};
+use rushes_ledger::{DrivePath, Entry, FileId, LockMode, OpId, Place, Proof, Spot};
 use rushes_programs::{Drafts, Judge, Programs, Queued, Shown, View};
 
 use crate::state::queue::Action;
@@ -118,5 +118,13 @@ impl View for Drive {
 
     fn is_locked_by(&self, file: FileId, family: &[ProcessId]) -> bool {
         self.locks.is_exclusive_for(file, family)
+    }
+
+    fn has_any_lock(&self, family: &[ProcessId]) -> bool {
+        self.locks.has_taker_among(family)
+    }
+
+    fn is_locked(&self, node: NodeId) -> bool {
+        self.is_locked_as(node, LockMode::Exclusive)
     }
 }

@@ -1,12 +1,22 @@
 //! Whether a save leaves out all that a colleague changed. Then its program has thrown their version
 //! away, whatever it has read.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
 
+use crate::Suspicion;
+
 /// How much of each file is read into memory.
 const MAX_COMPARED_BYTES: u64 = 8 << 20;
+/// Of all three files together.
+const MAX_DIFFERENT_LINES: usize = 1 << 21;
+/// A file with a longer line, such as XML without breaks, is compared in smaller pieces.
+const MAX_LINE_BYTES: usize = 1024;
+/// Short pieces of binary data are alike by chance, so one in this many proves nothing.
+const NOISE: usize = 32;
+/// An honest save puts back the few lines that say who made it, and where.
+const PERSONAL_LINES: usize = 3;
 
 /// A file's length, and the ids and places of its blocks in order. They need not cover it.
 pub type Layout<Id> = (u64, Vec<(Id, Range<u64>)>);
@@ -14,7 +24,7 @@ pub type Layout<Id> = (u64, Vec<(Id, Range<u64>)>);
 /// What the ids of three files' blocks show.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Comparison {
-    Undoes(bool),
+    Shows(Suspicion),
     /// Ask [`undoes`] about these parts of each. All three have the rest alike.
     Differ {
         parts: [Vec<Range<u64>>; 3],
@@ -47,56 +57,238 @@ pub fn compare_blocks<Id: Hash + Eq>(files: &[Layout<Id>; 3]) -> Comparison {
         return Comparison::Differ { parts, common_bytes: files[0].0 - sizes[0] };
     }
     let has_theirs = bytes(|[old, theirs, new]| theirs.min(new).saturating_sub(old)) > 0;
-    let has_dropped = bytes(|[old, theirs, new]| old.min(new).saturating_sub(theirs)) > 0;
+    let puts_back = bytes(|[old, theirs, new]| if theirs == 0 { old.min(new) } else { 0 }) > 0;
     let is_built_on_earlier = 2 * bytes(|[old, _, new]| old.min(new)) >= files[0].0;
-    Comparison::Undoes(!has_theirs && (has_dropped || is_built_on_earlier))
+    Comparison::Shows(match () {
+        () if has_theirs => Suspicion::None,
+        () if puts_back => Suspicion::Strong,
+        () if is_built_on_earlier => Suspicion::Weak,
+        () => Suspicion::Unknown,
+    })
 }
 
 /// `theirs` took the place of `earlier`, and `new` takes the place of `theirs`. Each also has
 /// `common_bytes` that are left out here.
-///
-/// It goes by how often each line occurs. So it says no to a file that is compressed as a whole.
-pub fn undoes([earlier, theirs, new]: [&[u8]; 3], common_bytes: u64) -> bool {
-    let mut counts = HashMap::<&[u8], [usize; 3]>::new();
-    for (at, bytes) in [earlier, theirs, new].into_iter().enumerate() {
-        let lines = bytes.split(|it| b"\n\0".contains(it)).filter(|it| !it.is_empty());
-        lines.for_each(|line| counts.entry(line).or_default()[at] += 1);
+pub fn undoes(files: [&[u8]; 3], common_bytes: u64) -> Suspicion {
+    let [earlier, theirs, new] = files;
+    if new == theirs {
+        return Suspicion::None;
+    } else if new == earlier {
+        return Suspicion::Return;
     }
+    let is_binary = files.iter().any(|it| it.iter().any(|byte| *byte < b'\t'));
+    let is_long = files.iter().any(|it| pieces(it, b"\n\0").any(|it| it.len() > MAX_LINE_BYTES));
+    let ends: &[u8] = if is_long { b"\n\0,;>}" } else { b"\n\0" };
+    let lines = files.map(|it| pieces(it, ends));
+    let Some(counts) = count(lines.clone()) else { return Suspicion::Unknown };
     let sum = |of: fn([usize; 3]) -> usize| counts.values().copied().map(of).sum::<usize>();
-    // Both may add a line that is common already, such as a closing bracket.
-    let is_telling = |[old, theirs, _]: &&[usize; 3]| (*old == 0) != (*theirs == 0);
-    let has_telling = counts.values().any(|it| is_telling(&it));
-    let changes = counts.values().filter(|it| it[0] != it[1] && (is_telling(it) || !has_telling));
-    let mut kept = changes.map(|[old, theirs, new]| new.cmp(old) == theirs.cmp(old)).peekable();
     let is_built_on_earlier = common_bytes > earlier.len() as u64
         || 2 * sum(|[old, _, new]| old.min(new)) >= sum(|[old, ..]| old).max(1);
-    is_built_on_earlier && kept.peek().is_some() && !kept.any(|it| it)
+    let mut fates = Fates::of(counts.values());
+    if fates.are_none() {
+        // They have only moved lines, which changes their neighbours.
+        let pairs = count(lines.clone().map(|it| it.clone().zip(it.skip(1))));
+        let Some(pairs) = pairs else { return Suspicion::Unknown };
+        fates = Fates::of(pairs.values());
+    }
+    let is_in_their_place = || {
+        let places = places_of_new_lines(lines[1].clone(), &counts);
+        !places.is_disjoint(&places_of_new_lines(lines[2].clone(), &counts))
+    };
+    let unproven = if is_binary { Suspicion::Unknown } else { Suspicion::None };
+    let Fates { kept, dropped, put_back, rewritten, .. } = fates;
+    if fates.are_none() || (kept > 0 && kept >= dropped) && kept * NOISE > put_back {
+        Suspicion::None
+    } else if !is_built_on_earlier || kept * NOISE > put_back {
+        unproven
+    } else if put_back > 0 {
+        fates.weigh_what_is_put_back()
+    } else if rewritten > 0 {
+        // What they only removed has stayed away.
+        if dropped == 0 { Suspicion::None } else { unproven }
+    } else if is_in_their_place() {
+        Suspicion::Likely
+    } else {
+        Suspicion::Strong
+    }
+}
+
+fn pieces<'a>(bytes: &'a [u8], ends: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + Clone {
+    let mut is_end = [false; 256];
+    ends.iter().for_each(|it| is_end[usize::from(*it)] = true);
+    bytes.split(move |it| is_end[usize::from(*it)]).filter(|it| !it.is_empty())
+}
+
+/// How often each occurs in each file. `None` if there are too many.
+fn count<T: Hash + Eq>(files: [impl Iterator<Item = T>; 3]) -> Option<HashMap<T, [usize; 3]>> {
+    let mut counts = HashMap::<T, [usize; 3]>::new();
+    for (at, lines) in files.into_iter().enumerate() {
+        for line in lines {
+            counts.entry(line).or_default()[at] += 1;
+            (counts.len() <= MAX_DIFFERENT_LINES).then_some(())?;
+        }
+    }
+    Some(counts)
+}
+
+/// The lines of the earlier file after which others have been put in.
+fn places_of_new_lines<'a>(
+    lines: impl Iterator<Item = &'a [u8]>,
+    counts: &HashMap<&[u8], [usize; 3]>,
+) -> HashSet<&'a [u8]> {
+    let (mut places, mut last) = (HashSet::new(), &[][..]);
+    for line in lines {
+        match counts[line] {
+            [0, ..] => _ = places.insert(last),
+            _ => last = line,
+        }
+    }
+    places
+}
+
+/// What a save does with the lines that a colleague changed.
+#[derive(Clone, Copy, Default)]
+struct Fates {
+    /// Of those that they added.
+    kept: usize,
+    dropped: usize,
+    /// Of those that they took out.
+    put_back: usize,
+    rewritten: usize,
+    /// Those that occur elsewhere too, such as a closing bracket, which both may add by chance.
+    common: usize,
+    common_kept: usize,
+    common_rewritten: usize,
+    /// What the save itself adds, and how many lines it changes that they had left alone.
+    own_added: usize,
+    own_changed: usize,
+}
+
+impl Fates {
+    fn of<'a>(counts: impl Iterator<Item = &'a [usize; 3]> + Clone) -> Self {
+        let is_telling = |[old, theirs, _]: [usize; 3]| (old == 0) != (theirs == 0);
+        let has_telling = counts.clone().any(|it| is_telling(*it));
+        let mut fates = Self::default();
+        for &line @ [old, theirs, new] in counts {
+            let fate = match () {
+                () if old == theirs && old == new => continue,
+                () if old == theirs && old == 0 => &mut fates.own_added,
+                () if old == theirs => &mut fates.own_changed,
+                () if has_telling && !is_telling(line) => {
+                    fates.common_kept += usize::from(new == theirs);
+                    fates.common_rewritten += usize::from(theirs < old && new < old);
+                    &mut fates.common
+                }
+                () if theirs > old && new > old => &mut fates.kept,
+                () if theirs > old => &mut fates.dropped,
+                () if new >= old => &mut fates.put_back,
+                () => &mut fates.rewritten,
+            };
+            *fate += 1;
+        }
+        fates
+    }
+
+    fn are_none(self) -> bool {
+        self.kept + self.dropped + self.put_back + self.rewritten == 0
+    }
+
+    /// For a save that has none of the lines that they added.
+    fn weigh_what_is_put_back(self) -> Suspicion {
+        let may_be_personal = self.put_back <= PERSONAL_LINES;
+        let rewritten = self.rewritten + if may_be_personal { self.common_rewritten } else { 0 };
+        let has_edit_elsewhere = self.own_changed > 0 || self.own_added > rewritten;
+        if may_be_personal && self.common > 0 && self.common_kept == self.common {
+            Suspicion::Weak
+        } else if rewritten * NOISE <= self.put_back {
+            Suspicion::Strong
+        } else if rewritten <= self.put_back && has_edit_elsewhere {
+            // Every save rewrites a line such as the time at which it was made.
+            Suspicion::Likely
+        } else if self.rewritten == 0 {
+            Suspicion::Weak
+        } else {
+            Suspicion::Unknown
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::{Comparison, Suspicion, compare_blocks, undoes};
+
+    fn compare(files: [&str; 3], separator: &str) -> Suspicion {
+        let files = files.map(|it| it.replace(' ', separator));
+        undoes(files.each_ref().map(|it| it.as_bytes()), 0)
+    }
+
     #[test]
     fn u5_only_a_save_of_the_earlier_version_with_none_of_their_changes_undoes_them() {
         for (theirs, new, expected) in [
-            ("a b c bob", "a b c ann", true),
-            ("a b c bob c", "a b c ann c", true),
-            ("a bob c", "a b c ann", true),
-            ("a c", "ann a b c", true),
-            ("a b c bob", "a b c bob ann", false),
-            ("a bob c", "a ann c", false),
-            ("bob a b c too", "a b c too", false),
-            ("a b c bob", "all new", false),
-            ("a b c", "a b c ann", false),
+            ("a b c bob", "ann a b c", Suspicion::Strong),
+            ("a b c bob", "a b c ann", Suspicion::Likely),
+            ("a b c bob c", "a b c ann c", Suspicion::Likely),
+            ("a bob c", "a b c ann", Suspicion::Strong),
+            ("a c", "ann a b c", Suspicion::Strong),
+            ("c a b", "a b c ann", Suspicion::Strong),
+            ("a bob c", "a b c", Suspicion::Return),
+            ("a b c bob", "a b c bob ann", Suspicion::None),
+            ("a bob c", "a ann c", Suspicion::None),
+            ("a c", "a c ann", Suspicion::None),
+            ("c a b", "c a b ann", Suspicion::None),
+            ("bob a b c too", "a b c too", Suspicion::None),
+            ("a b c bob", "all new", Suspicion::None),
+            ("a b c", "a b c ann", Suspicion::None),
         ] {
-            let [earlier, theirs, new] = ["a b c", theirs, new].map(|it| it.replace(' ', "\n"));
-            let undoes = super::undoes([&earlier, &theirs, &new].map(|it| it.as_bytes()), 0);
-            assert_eq!(undoes, expected, "{theirs:?} {new:?}");
+            assert_eq!(compare(["a b c", theirs, new], "\n"), expected, "{theirs:?} {new:?}");
+        }
+    }
+
+    #[test]
+    fn k1_a_line_that_every_save_changes_hides_no_outdated_one_and_makes_none_of_an_honest_one() {
+        for (files, expected) in [
+            (["9:00 a b c", "9:10 a bob c", "9:20 a b c ann"], Suspicion::Likely),
+            (["9:00 a b c", "9:10 a bob c", "9:20 a bob c ann"], Suspicion::None),
+            (["by=ann a b c", "by=bob a x c", "by=ann a y c"], Suspicion::Unknown),
+            (["by=ann a b c", "by=bob a x c", "by=ann a x c y"], Suspicion::None),
+            (["by=ann on off off", "by=bob on on off", "by=ann on on off y"], Suspicion::Weak),
+        ] {
+            assert_eq!(compare(files, "\n"), expected, "{files:?}");
+        }
+    }
+
+    #[test]
+    fn k1_a_file_of_one_long_line_is_compared_in_pieces() {
+        let old = String::from_iter((0..500).map(|it| format!("n{it} ")));
+        let theirs = old.replace("n70 ", "bob ");
+        for (from, expected) in [(&old, Suspicion::Strong), (&theirs, Suspicion::None)] {
+            assert_eq!(compare([&old, &theirs, &from.replace("n90 ", "ann ")], ","), expected);
+        }
+    }
+
+    #[test]
+    fn u5_bytes_that_have_nothing_in_common_prove_nothing() {
+        let noise = |seed: u8| {
+            let mut bytes = vec![0; 1 << 20];
+            blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+            bytes
+        };
+        let painted = |on: &[u8], at: usize, seed| {
+            [&on[..at], &noise(seed)[..100_000], &on[at + 100_000..]].concat()
+        };
+        let (old, theirs) = (noise(0), painted(&noise(0), 0, 1));
+        for (files, expected) in [
+            ([&old, &noise(1), &noise(2)], Suspicion::Unknown),
+            ([&old, &theirs, &painted(&old, 500_000, 2)], Suspicion::Strong),
+            ([&old, &theirs, &painted(&theirs, 500_000, 2)], Suspicion::None),
+            ([&old, &theirs, &painted(&theirs, 0, 2)], Suspicion::Unknown),
+        ] {
+            assert_eq!(undoes(files.map(|it| &it[..]), 0), expected);
         }
     }
 
     #[test]
     fn u5_blocks_that_all_have_are_not_read_and_the_ids_of_the_rest_decide_if_those_are_many() {
-        use super::{Comparison, compare_blocks};
         let compare = |files: [&str; 3], block: u64| {
             compare_blocks(&files.map(|file| {
                 let places = (0..).map(|at| at * block..(at + 1) * block);
@@ -107,17 +299,15 @@ mod tests {
         let expected = Comparison::Differ { parts, common_bytes: 2 };
         assert_eq!(compare(["abcd", "aBcd", "abcXY"], 1), expected);
         for (theirs, new, expected) in [
-            ("aBcd", "abcX", true),
-            ("abcdB", "abcX", true),
-            ("BBBd", "aXXX", true),
-            ("aBcd", "aBcX", false),
-            ("aBcd", "WXYZ", false),
+            ("aBcd", "abcX", Suspicion::Strong),
+            ("abcdB", "abcX", Suspicion::Weak),
+            ("BBBd", "aXXX", Suspicion::Strong),
+            ("aBcd", "aXcd", Suspicion::Weak),
+            ("aBcd", "aBcX", Suspicion::None),
+            ("aBcd", "WXYZ", Suspicion::Unknown),
         ] {
-            assert_eq!(
-                compare(["abcd", theirs, new], 1 << 30),
-                Comparison::Undoes(expected),
-                "{new}"
-            );
+            let shown = compare(["abcd", theirs, new], 1 << 30);
+            assert_eq!(shown, Comparison::Shows(expected), "{new}");
         }
     }
 }

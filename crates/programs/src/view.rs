@@ -49,6 +49,10 @@ pub trait View {
     fn queued_proof(&self, op: OpId) -> Option<&Proof>;
     /// Exclusively, by one of these.
     fn is_locked_by(&self, file: FileId, family: &[ProcessId]) -> bool;
+    /// Likewise, of any file.
+    fn has_any_lock(&self, family: &[ProcessId]) -> bool;
+    /// Exclusively, by anyone here.
+    fn is_locked(&self, node: NodeId) -> bool;
 }
 
 impl Judge {

@@ -1,68 +1,115 @@
-//! Takes the proof from a save that undoes all that a colleague changed, so that they are told.
+//! Compares a save with the colleague's version that it replaces, and with those before that. If it
+//! undoes all that they changed, it goes to the hub as an outdated one.
+
+mod unpacking;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
-use rushes_drive::{Comparison, compare_blocks};
-use rushes_ledger::{Entry, Query, Submission};
+use rushes_drive::{Comparison, Replacement, Suspicion, compare_blocks, undoes};
+use rushes_format::FileRef;
+use rushes_ledger::{Cursor, Query, Submission};
 use rushes_staging::{Snapshot, StoredFiles};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
+use self::unpacking::{MAGIC_BYTES, MAX_PACKED_BYTES, is_packed, unpack};
 use crate::publish::blocks::Fetcher;
 use crate::{Parts, ask};
 
-/// For a whole batch. A save that has not been compared by then is told of quietly.
-const MAX_WAIT: Duration = Duration::from_secs(5);
+/// For the next comparison of a batch to end. The owners of what is left then are only told.
+const MAX_WAIT: Duration = Duration::from_secs(15);
 const AT_ONCE: usize = 8;
 
+/// Unpacked files are large, so only one comparison has any.
+static UNPACKING: Semaphore = Semaphore::const_new(1);
+
 pub(crate) async fn review(parts: &Parts, batch: &mut [Submission]) {
-    let replaced = parts.local.peek(|drive| {
+    let all = parts.local.peek(|drive| {
         let all = batch.iter().enumerate();
-        Vec::from_iter(
-            all.filter_map(|(at, it)| Some((at, drive.replaced_in_silence(it)?, it.clone()))),
-        )
+        Vec::from_iter(all.filter_map(|(at, it)| Some((at, drive.replacement(it)?))))
     });
-    let mut undecided = BTreeSet::from_iter(replaced.iter().map(|it| it.0));
-    let compare = |(at, theirs, sent)| async move { (at, undoes(parts, &sent, &theirs).await) };
-    let mut verdicts = futures::stream::iter(replaced).map(compare).buffer_unordered(AT_ONCE);
-    let deadline = tokio::time::Instant::now() + MAX_WAIT;
-    while let Ok(Some((at, verdict))) = tokio::time::timeout_at(deadline, verdicts.next()).await {
-        undecided.retain(|it| *it != at || verdict.is_none());
-        if verdict == Some(true) {
-            let proof = &mut batch[at].proof;
-            proof.loaded.clear();
-            proof.is_blind |= proof.overwrites;
-        }
+    let mut undecided = BTreeSet::from_iter(0..all.len());
+    let all = &all;
+    let compare = |at: usize| async move { (at, suspicion(parts, &all[at].1).await) };
+    let mut found = futures::stream::iter(0..all.len()).map(compare).buffer_unordered(AT_ONCE);
+    let mut judge = |at: usize, suspicion: Option<Suspicion>| {
+        let (at, replacement) = &all[at];
+        replacement.judge(&mut batch[*at], suspicion.unwrap_or(Suspicion::Unknown));
+    };
+    while let Ok(Some((at, suspicion))) = tokio::time::timeout(MAX_WAIT, found.next()).await {
+        undecided.remove(&at);
+        judge(at, suspicion);
     }
-    for at in undecided {
-        let proof = &mut batch[at].proof;
-        proof.second_hand = proof.loaded.clone();
-    }
+    undecided.into_iter().for_each(|at| judge(at, None));
 }
 
-/// `None` if that could not be found out.
-async fn undoes(parts: &Parts, sent: &Submission, theirs: &Entry) -> Option<bool> {
-    let history = ask::pages(parts, |from| Query::History { file: theirs.id, from }).await.ok()?;
-    let files = parts.local.peek(|drive| drive.versions_to_compare(sent, theirs, &history));
-    let Some(files) = files else { return Some(false) };
+/// `None` if nothing could be found out.
+async fn suspicion(parts: &Parts, of: &Replacement) -> Option<Suspicion> {
+    let query = |from: Cursor| {
+        let from = if from == Cursor::default() { of.history_from.clone() } else { from };
+        Query::History { file: of.theirs.id, from }
+    };
+    let history = ask::pages(parts, query).await.ok()?;
+    let (mut strongest, comparisons) = parts.local.peek(|it| it.comparisons(of, &history));
     let fetcher = Fetcher(&parts.swarm, rushes_wire::Due::Save);
     let stored = StoredFiles::new(&fetcher);
+    for files in comparisons {
+        if strongest < Suspicion::Strong {
+            strongest = strongest.max(compare(&stored, files).await.unwrap_or(Suspicion::Unknown));
+        }
+    }
+    Some(strongest)
+}
+
+async fn compare(stored: &StoredFiles<'_, Fetcher<'_>>, files: [FileRef; 3]) -> Option<Suspicion> {
+    if let Some(suspicion) = compare_unpacked(stored, files).await {
+        return Some(suspicion);
+    }
     let mut layouts = files.map(|it| (it.size, Vec::new()));
     for (file, layout) in files.into_iter().zip(&mut layouts) {
         layout.1 = stored.blocks(file).await.ok()?;
     }
-    let (ranges, common_bytes) =
-        match spawn_blocking(move || compare_blocks(&layouts)).await.ok()? {
-            Comparison::Undoes(undoes) => return Some(undoes),
-            Comparison::Differ { parts, common_bytes } => (parts, common_bytes),
-        };
-    let mut all = [Vec::new(), Vec::new(), Vec::new()];
-    for ((file, ranges), bytes) in files.into_iter().zip(ranges).zip(&mut all) {
-        for range in ranges {
-            bytes.extend(Snapshot::stored(file).fetch(range, &stored).await.ok()?);
+    match spawn_blocking(move || compare_blocks(&layouts)).await.ok()? {
+        Comparison::Shows(suspicion) => Some(suspicion),
+        Comparison::Differ { parts, common_bytes } => {
+            let all = read(stored, files, parts).await?;
+            let compare = move || undoes(all.each_ref().map(Vec::as_slice), common_bytes);
+            spawn_blocking(compare).await.ok()
         }
     }
-    let compare = move || rushes_drive::undoes(all.each_ref().map(Vec::as_slice), common_bytes);
-    spawn_blocking(compare).await.ok()
+}
+
+/// `None` unless one of them is compressed, and all can be unpacked.
+async fn compare_unpacked(
+    stored: &StoredFiles<'_, Fetcher<'_>>,
+    files: [FileRef; 3],
+) -> Option<Suspicion> {
+    files.iter().all(|it| it.size <= MAX_PACKED_BYTES).then_some(())?;
+    let starts = |most: u64| files.map(|it| Vec::from_iter(Some(0..it.size.min(most))));
+    read(stored, files, starts(MAGIC_BYTES)).await?.iter().find(|it| is_packed(it))?;
+    let turn = UNPACKING.acquire().await.ok()?;
+    let packed = read(stored, files, starts(MAX_PACKED_BYTES)).await?;
+    let compare = move || {
+        let _turn = turn;
+        let [earlier, theirs, new] = packed.map(|it| unpack(&it));
+        Some(undoes([&earlier?, &theirs?, &new?], 0))
+    };
+    spawn_blocking(compare).await.ok()?
+}
+
+async fn read(
+    stored: &StoredFiles<'_, Fetcher<'_>>,
+    files: [FileRef; 3],
+    parts: [Vec<Range<u64>>; 3],
+) -> Option<[Vec<u8>; 3]> {
+    let mut all = [Vec::new(), Vec::new(), Vec::new()];
+    for ((file, ranges), bytes) in files.into_iter().zip(parts).zip(&mut all) {
+        for range in ranges {
+            bytes.extend(Snapshot::stored(file).fetch(range, stored).await.ok()?);
+        }
+    }
+    Some(all)
 }

@@ -184,3 +184,20 @@ fn o140_a_fork_commits_while_its_datas_close_awaits_its_release() {
     a.sync();
     assert_eq!((hub.text(&hub.entry("p/._f").content), hub.conflicts()), ("mine".into(), vec![]));
 }
+
+#[test]
+fn o176_so_does_a_miss_of_a_folder_that_the_other_machine_then_makes() {
+    for (has_missed, has_read) in [(true, false), (true, true), (false, false)] {
+        let ((hub, mut a, _b), [desktop, laptop]) = (pair(), [1, 2].map(client));
+        has_missed.then(|| a.look(&desktop, "p/d").unwrap_err());
+        a.look(&laptop, "p/d").unwrap_err();
+        let (p, name) = (a.stat("p").unwrap().node, path("d").0.remove(0));
+        a.call(|it, now| it.make_folder_as(now, Some(&laptop), p, &name, 0o755)).unwrap();
+        a.write(&laptop, "p/d/f", "first");
+        a.sync();
+        has_read.then(|| a.read(&desktop, "p/d/f"));
+        a.write(&desktop, "p/d/f", "second");
+        a.sync();
+        assert_eq!(hub.conflicts().len(), usize::from(has_missed && !has_read));
+    }
+}

@@ -135,8 +135,7 @@ fn o71_a_file_that_was_opened_unread_is_not_replaced_by_a_program_that_has_read_
 }
 
 #[test]
-#[should_panic(expected = "it is no conflict")]
-fn known_bug_o119_nor_if_its_user_reads_another_after_the_first_write() {
+fn o119_nor_if_its_user_reads_another_after_the_first_write() {
     let (editor, stale) = (process(), process());
     let (hub, mut a, mut b, mut c) = missed(&stale);
     hub.enrol(&[(4, "di")]);

@@ -91,8 +91,8 @@ fn x1_a_process_that_reads_the_same_header_before_each_patch_is_never_refused() 
 }
 
 #[test]
-fn x1_a_lock_a_replacement_and_a_process_that_holds_nothing_are_not_refused() {
-    for case in ["lock", "replacement", "own side", "new process", "appender"] {
+fn x1_a_replacement_and_a_process_that_holds_nothing_are_not_refused() {
+    for case in ["replacement", "own side", "new process", "appender"] {
         let editor = process();
         let (_hub, mut a, mut b) = behind_at("p/f", &editor);
         let by = if matches!(case, "new process" | "appender") { process() } else { editor };
@@ -109,10 +109,6 @@ fn x1_a_lock_a_replacement_and_a_process_that_holds_nothing_are_not_refused() {
         }
         let flags = OpenFlags { truncate: case == "replacement", append: false };
         let opened = a.open(&by, "p/f", flags).unwrap();
-        if case == "lock" {
-            lock(&mut a, &opened);
-            a.drive.note_takers(opened.node, vec![by.process]);
-        }
         assert_eq!(admit(&mut a, &opened), Ok(()), "{case}");
     }
 }
@@ -156,5 +152,21 @@ fn x1_a_mixture_that_a_mapping_has_made_is_a_side_and_is_called_one() {
         a.close(&editor, &opened);
         a.sync();
         assert_eq!([hub.conflicts().is_empty(), !a.was_told("is a mixture")], [has_reloaded; 2]);
+    }
+}
+
+#[test]
+fn x1_a_lock_excuses_only_a_read_through_the_handle_under_it() {
+    for read in ["none", "through another handle", "before the lock", "under the lock"] {
+        let editor = process();
+        let (_hub, mut a, _b) = behind_at("p/f", &editor);
+        let opened = open(&mut a, &editor);
+        let peek =
+            |a: &mut Station| a.judge(|it, now| it.note_read_through(now, opened.handle, PEEK));
+        (read == "before the lock").then(|| peek(&mut a));
+        lock(&mut a, &opened);
+        (read == "through another handle").then(|| read_part(&mut a, &editor, "p/f", PEEK));
+        (read == "under the lock").then(|| peek(&mut a));
+        assert_eq!(admit(&mut a, &opened).is_ok(), read == "under the lock", "{read}");
     }
 }

@@ -88,6 +88,6 @@ fn o177_a_sleeping_laptops_base_outlasts_many_other_clients() {
 }
 
 #[test]
-fn known_bug_o177_but_not_eleven_hundred() {
-    assert_eq!(after_fetches([0, 1100], |b| b.write(&process(), "p/f", "bob")), [""; 0]);
+fn o177_once_it_has_been_forgotten_its_save_conflicts() {
+    assert_eq!(after_fetches([0, 1100], |b| b.write(&process(), "p/f", "bob")), ["ann"]);
 }

@@ -12,7 +12,7 @@ enum Way {
     ReadyFolder,
     ReadyFolderOfOneName,
     LastingName,
-    Backup,
+    RotatedLog,
 }
 
 const WAYS: [Way; 6] = [
@@ -21,7 +21,7 @@ const WAYS: [Way; 6] = [
     Way::ReadyFolder,
     Way::ReadyFolderOfOneName,
     Way::LastingName,
-    Way::Backup,
+    Way::RotatedLog,
 ];
 
 /// `mover` takes the old content away, and `writer` brings the new.
@@ -41,8 +41,8 @@ fn publish(at: &mut Station, [mover, writer]: [&Caller; 2], way: Way, content: &
             at.rename(mover, "p/hero", &aside).unwrap();
             at.rename(writer, &next, "p/hero").unwrap();
         }
-        Way::LastingName | Way::Backup => {
-            let to = if let Way::Backup = way { format!("{FILE}.bak") } else { aside };
+        Way::LastingName | Way::RotatedLog => {
+            let to = if let Way::RotatedLog = way { format!("{FILE}.1") } else { aside };
             at.rename(mover, FILE, &to).unwrap();
             at.write(writer, FILE, content);
         }
@@ -117,4 +117,17 @@ fn x2_it_grants_no_load_and_needs_the_moved_version_to_exist() {
     a.write(&publisher, FILE, "stale");
     sync(&mut a, &mut b);
     assert_eq!(hub.conflicts().len(), 1);
+}
+
+#[test]
+fn x2_a_copy_that_makes_a_backup_on_its_way_is_no_publisher() {
+    for ending in ["~", ".~1~", ".bak", ".orig"] {
+        let (hub, mut a, mut b) =
+            after_two_turns(Way::LastingName, |a| a.write(&process(), FILE, "one"));
+        let copier = process();
+        a.rename(&copier, FILE, &format!("{FILE}{ending}")).unwrap();
+        a.write(&copier, FILE, "stale");
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "two".into()));
+    }
 }

@@ -77,6 +77,13 @@ pub struct Proof {
     /// Its process has moved its base aside, unread. That counts as replaced, though it is still there.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub refills_own_move: bool,
+    /// It was saved under a lock on its file. Or its process had any lock or lock file, and had had
+    /// no version but its base.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub holds_lock: bool,
+    /// Its base was read under a lock or a lock file, so it is a turn that no content can disprove.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_read_under_lock: bool,
 }
 
 impl Proof {

@@ -13,6 +13,13 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(pub ByteBuf);
 
+impl Cursor {
+    /// For [`Query::History`], to leave out the items before that one.
+    pub fn at_version(number: u64) -> Self {
+        Self(ByteBuf::from(number.to_be_bytes()))
+    }
+}
+
 /// A page may be empty and still have a `next`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<T> {

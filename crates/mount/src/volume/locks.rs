@@ -212,6 +212,9 @@ impl Volume {
                     if lock.first == 0 && lock.last >= i64::MAX as u64 {
                         self.watch_afresh(&handle).await;
                     }
+                    if lock.exclusive && !lock.is_within(sqlite::LOCK_BYTES) {
+                        self.with_load(&handle, Load::note_locked);
+                    }
                     return Ok(());
                 }
                 (Attempt::HeldHere(obstacle), None) => {

@@ -211,10 +211,11 @@ impl Volume {
         name: &OsStr,
         mode: u32,
     ) -> Result<Stat> {
+        let maker = self.callers.identify(sender).await;
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             self.workstation.check_room()?;
-            Ok(locked.drive.make_folder(locked.now, folder, &name, mode)?)
+            Ok(locked.drive.make_folder_as(locked.now, Some(&maker), folder, &name, mode)?)
         });
         made.await.inspect(|it| self.vouch_for(it.node))
     }

@@ -264,6 +264,11 @@ impl Load {
         }
     }
 
+    /// The file has been locked, so the next read is news, whatever came before it.
+    pub fn note_locked(&mut self) {
+        (self.told, self.taken.is_over) = (self.told.map(|_| 0), false);
+    }
+
     pub fn look(&mut self) {
         let read = self.part(self.taken.read.bytes());
         self.unreported.push(Finding::Look(read));

@@ -9,7 +9,7 @@ use crate::state::bases::{Departure, Extent, Memory, Moved, Origin, Owner, Recor
 use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
 use crate::state::party::Party;
-use crate::{Caller, Draft, Judge, NodeId, Now, ProcessId, Reach, Shown};
+use crate::{Caller, Draft, DraftId, Judge, NodeId, Now, ProcessId, Reach, Shown};
 
 /// How long a miss binds its user's other programs.
 const USERS_MISS_LIFE: Duration = Duration::from_secs(10 * 60);
@@ -52,6 +52,7 @@ impl Judge {
         reach: Reach,
     ) -> Basis {
         self.bases.steps.observe(now);
+        self.note_if_lock_file(caller, place);
         self.follow_leads_to_user(now, caller, place);
         let basis = self.recalled_basis(now, caller, place, target);
         if let Some(own) = self.basis_of_publisher(caller, place, target) {
@@ -96,6 +97,12 @@ impl Judge {
                 if is_render && own.is_none_or(|it| it.origin != Origin::Missing) =>
             {
                 (Base::Unread(version), None)
+            }
+            (Some(_), _)
+                if own.is_none()
+                    && self.has_missed_anothers_folder(now, caller, place, &memory) =>
+            {
+                (Base::Nothing, None)
             }
             (Some(Target { version, .. }), _) => match recalled() {
                 Some(recalled) => recalled,
@@ -160,6 +167,46 @@ impl Judge {
         let mut above = self.lineage(place.folder).into_iter().filter_map(|it| self.place_of(it));
         shows_miss(memory)
             || above.any(|folder| shows_miss(&self.bases.get(&folder.spot(), &[caller.process])))
+    }
+
+    /// Whether it is a client that found a folder on the way missing. What its person's other machines
+    /// know of the file then says nothing of it.
+    fn has_missed_anothers_folder(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        memory: &Memory,
+    ) -> bool {
+        let has_missed = |folder: Place| {
+            let memory = self.bases.get(&folder.spot(), &[caller.process]);
+            memory
+                .of(Owner::Process(caller.process), now)
+                .is_some_and(|it| it.origin == Origin::Missing)
+        };
+        caller.process.is_client()
+            && memory.saved_by != Some(Party::of(caller))
+            && self
+                .lineage(place.folder)
+                .into_iter()
+                .filter_map(|it| self.place_of(it))
+                .any(has_missed)
+    }
+
+    /// Call it before a draft is saved. If that was begun unread, and its user has since read a
+    /// colleague's later version, it must not commit if the hub comes back to the first.
+    pub fn guard_unread_draft(&mut self, now: Now, id: DraftId) {
+        let Some(draft) = self.drafts().all.get(&id).filter(|it| it.mark.is_none()) else { return };
+        let (Base::Unread(begun), spot) = (draft.basis.base, draft.place.spot()) else { return };
+        let later = self
+            .file_at(&spot)
+            .and_then(|it| self.entry(it))
+            .filter(|it| it.made_by != begun && it.author.machine != self.machine());
+        let Some(later) = later.filter(|_| self.last_queued_at(&spot).is_none()) else { return };
+        let known = self.bases.get(&spot, &[]).of(Owner::User(draft.uid), now);
+        if known.is_some_and(|it| it.has_read() && it.base.version() == Some(later.made_by)) {
+            self.drafts_mut().relink(id, |it| it.basis.base = Base::Edited(OpId::NONE));
+        }
     }
 
     /// Whether the caller is a renderer that has made a placeholder for this frame, and not filled it.
@@ -290,6 +337,7 @@ impl Judge {
         if version.is_some() {
             self.follow_filled_path(now, place);
         }
+        self.note_if_lock_file(caller, place);
         let (spot, family) = (&place.spot(), family(caller));
         let replaces_nothing = self
             .file_at(spot)
@@ -306,7 +354,7 @@ impl Judge {
                     || !replaces_nothing
                     || (is_others(it.owner) && it.knew != OpId::NONE)
             });
-            memory.note_filled_for(version, Some(Party::of(caller)));
+            memory.note_placed_by(version, Party::of(caller));
             memory.records.retain(|record| is_others(record.owner));
         });
     }
@@ -644,8 +692,12 @@ impl Judge {
         })
     }
 
-    pub fn note_folder_made(&mut self, spot: &Spot) {
-        self.bases.update(spot, &[], |memory| memory.note_filled(None));
+    pub fn note_folder_made(&mut self, maker: Option<&Caller>, place: &Place) {
+        maker.inspect(|it| self.note_if_lock_file(it, place));
+        self.bases.update(&place.spot(), &[], |memory| match maker {
+            Some(maker) => memory.note_placed_by(None, Party::of(maker)),
+            None => memory.note_filled(None),
+        });
     }
 
     /// The mark `version` is being taken back, and those who had it are on `base` again.
@@ -676,6 +728,16 @@ impl Memory {
             Record { base: Base::Nothing, .. } => None,
             record => Some(if record.outlasts_file { record.base } else { Base::Nothing }),
         }
+    }
+
+    /// As [`Self::note_filled_for`]. Other parties have still seen nothing in a folder that they missed.
+    fn note_placed_by(&mut self, version: Option<OpId>, by: Party) {
+        let stands = |it: &mut Record| {
+            version.is_none() && it.origin == Origin::Missing && it.is_apart_from(by)
+        };
+        let misses = Vec::from_iter(self.records.extract_if(.., stands));
+        self.note_filled_for(version, Some(by));
+        self.records.splice(..0, misses);
     }
 
     fn note_unfinished_deletion(&mut self) {

@@ -138,6 +138,7 @@ impl Judge {
         if let Some(version) = self.drafts().all[&handle.draft].live.grown_from {
             self.note_peek(handle.opener.uid, version);
         }
+        self.note_read_by_patcher(id, read);
         let handle = &self.drafts().handles[&id];
         // It has shared the draft through the saves since its open, so a look at unsaved work must not
         // count as a peek at a version that it has missed.
@@ -186,6 +187,10 @@ impl Judge {
             && self.would_move_a_base(now, caller, &memory, version)
         {
             return;
+        }
+        let is_anothers = reading.is_colleagues || memory.is_saved_by_another(caller);
+        if is_anothers && intent == Intent::Work && !is_bare && !memory.records.is_empty() {
+            self.note_if_under_lock(caller, &place, version);
         }
         let file = shown.as_ref().map(|it| it.file);
         let copied = file.filter(|_| self.settings().is_copier(&caller.program)).map(|file| {

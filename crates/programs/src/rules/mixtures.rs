@@ -4,7 +4,7 @@
 use super::bases::family;
 use crate::state::bases::{Extent, Owner, Record};
 use crate::state::party::Party;
-use crate::{Caller, DraftId, HandleId, Judge, Now, Reach};
+use crate::{BytesRead, Caller, DraftId, HandleId, Judge, Now, Reach};
 
 impl Judge {
     /// Whether a change in place through the handle would put work on one version among the bytes
@@ -16,6 +16,15 @@ impl Judge {
         would_mix
     }
 
+    /// A program that locks the file, and then reads through the handle, goes by what it finds there.
+    pub(crate) fn note_read_by_patcher(&mut self, id: HandleId, read: BytesRead) {
+        let handle = &self.drafts().handles[&id];
+        let (draft, family) = (&self.drafts().all[&handle.draft], family(&handle.opener));
+        if read.bytes > 0 && self.is_locked_by(draft.file, &family) {
+            self.drafts_mut().handles.entry(id).and_modify(|it| it.may_patch = true);
+        }
+    }
+
     fn holds_other_than_opened(&self, now: Now, id: HandleId) -> Option<bool> {
         let handle = &self.drafts().handles[&id];
         let (writer, draft) = (&handle.opener, &self.drafts().all[&handle.draft]);
@@ -25,7 +34,7 @@ impl Judge {
             && !is_fork
             && handle.guarded.reach < Reach::Whole
             && !self.drafts().is_being_replaced(handle.draft);
-        if !keeps_bytes || self.is_locked_by(draft.file, &family(writer)) {
+        if !keeps_bytes {
             return None;
         }
         let present = draft.live.grown_from?;

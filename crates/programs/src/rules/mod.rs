@@ -18,4 +18,5 @@ pub mod readers;
 pub mod renaming;
 pub mod replaced_folders;
 pub mod sharing;
+mod turns;
 pub mod unread_copies;

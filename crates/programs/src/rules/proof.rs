@@ -4,7 +4,7 @@
 //! does if any program of that user's has read all of it, and none may hold an older one. But only
 //! the first, by a process that has had no other version, lets it be replaced in silence.
 
-use rushes_ledger::{Base, FileId, OpId, Proof, Purpose, Seen, Spot};
+use rushes_ledger::{Base, FileId, Name, OpId, Place, Proof, Purpose, Seen, Spot};
 
 use super::bases::family;
 use crate::state::bases::Owner;
@@ -52,6 +52,7 @@ impl Judge {
                 || own.is_some_and(|it| it.has_older),
             held_another: own.is_some_and(|it| it.held_another || it.has_copied == Some(version)),
             allowance: None,
+            is_under_lock: false,
         };
         self.loads.add(load);
         // A filter renames a file away, and reads it under its new name.
@@ -106,7 +107,7 @@ impl Judge {
 
     pub(crate) fn has_loaded(&self, by: &Caller, version: OpId, fate: Fate) -> bool {
         let is_replaced = fate == Fate::Replaced;
-        self.loads.of(version, by.uid).any(|load| {
+        self.loads.of(version, by.uid).filter(|it| it.share > Share::Peek).any(|load| {
             match load.process.is_some_and(|it| family(by).contains(&it)) {
                 // A client is many programs, and that read may have been its file browser's preview.
                 true if by.process.is_client() => !(is_replaced && load.has_older),
@@ -125,6 +126,7 @@ impl Judge {
     ) -> impl Iterator<Item = Load> + use<> {
         let family = family(by);
         let loads = self.loads.of(version, by.uid);
+        let loads = loads.filter(|it| it.share > Share::Peek);
         loads.filter(move |load| load.process.is_some_and(|it| family.contains(&it)))
     }
 
@@ -185,6 +187,9 @@ impl Judge {
         let mut proof = self.prove(now, op, &makers, &versions, Fate::Replaced);
         proof.loaded.retain(|_| !is_rerender && !refills_own_move);
         proof.refills_own_move = refills_own_move;
+        let draft = &self.drafts().all[&id];
+        proof.holds_lock = self.is_locked(draft.node);
+        self.prove_turn(now, &mut proof, &makers, &draft.place, versions[0]);
 
         // Beside a replacement, another writer's save may still hold what the draft grew from.
         let is_whole = reach.is_none_or(|it| it == Reach::Whole) || part != Part::Whole;
@@ -218,7 +223,7 @@ impl Judge {
         &mut self,
         now: Now,
         (op, by): (OpId, &Caller),
-        left: &Seen,
+        (left, to): (&Seen, &Place),
         basis: Basis,
         unsent: &[OpId],
     ) -> Proof {
@@ -226,6 +231,11 @@ impl Judge {
         let versions = [basis.base.version().filter(|_| may_be_loaded), Some(left.version)];
         let mut proof = self.prove(now, op, &[by], &versions, Fate::Replaced);
         (proof.keeps, proof.refills_own_move) = (Some(left.version), basis.refills_own_move);
+        self.prove_turn(now, &mut proof, &[by], to, basis.base.version());
+        // It had that lock file all along, or is a person's answer to a conflict.
+        let is_turn = self.settings().is_lock(&left.at.name) || is_merged_copy(&left.at.name);
+        proof.has_read_under_lock |= is_turn
+            && basis.base.version().is_some_and(|it| self.own_loads(by, it).next().is_some());
         for &version in unsent.iter().rev() {
             self.queued_proof(version).inspect(|it| supersede(&mut proof, version, it));
         }
@@ -261,6 +271,11 @@ impl Judge {
     }
 }
 
+/// As `rushes resolve` names the file that it is to keep.
+fn is_merged_copy(name: &Name) -> bool {
+    name.as_bytes().starts_with(b".rushes-resolve-")
+}
+
 /// A render is not built on the frame that it replaces, whoever has played that.
 fn is_rerender(basis: Basis) -> bool {
     basis.purpose == Purpose::Render
@@ -274,6 +289,8 @@ fn supersede(proof: &mut Proof, version: OpId, earlier: &Proof) {
         proof.loaded.retain(|it| *it == version || earlier.loaded.contains(it));
     }
     proof.uids = distinct(proof.uids.iter().chain(&earlier.uids).copied());
+    proof.holds_lock |= earlier.holds_lock;
+    proof.has_read_under_lock |= earlier.has_read_under_lock;
     proof.clients = distinct(proof.clients.iter().chain(&earlier.clients).copied());
     if proof.keeps == Some(version) {
         (proof.keeps, proof.is_blind) = (earlier.keeps, proof.is_blind || earlier.is_blind);

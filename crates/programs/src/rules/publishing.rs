@@ -23,7 +23,7 @@ impl Judge {
         let (version, replaced) = match here.moved.filter(|it| it.by == caller.process) {
             Some(moved) => {
                 let kept = self.shown_as(moved.node)?;
-                (kept.place.spot() != spot && kept.has_content())
+                (kept.place.spot() != spot && kept.has_content() && !is_backup(&kept.place, place))
                     .then_some((moved.version, None))?
             }
             None if target.is_none() && !self.was_emptied_here(&spot) => {
@@ -80,4 +80,9 @@ impl Judge {
         memories.iter().any(|it| it.behind_of(user).is_some())
             && !memories.iter().any(holds_version)
     }
+}
+
+/// `cp --backup` makes one on its way to an ordinary save. A plain number is a rotated log's.
+fn is_backup(kept: &Place, of: &Place) -> bool {
+    kept.name.is_backup_of(&of.name) && !kept.name.as_bytes().last().is_some_and(u8::is_ascii_digit)
 }

@@ -3,9 +3,10 @@
 //! It goes by version and never by name, so no rename, link or refusal touches it. Forgetting one
 //! can only add a notice.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rushes_ledger::OpId;
+use rushes_ledger::{OpId, Spot};
 use rushes_rows::{DiskTable, Row, StoredRows};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub(crate) struct Load {
     /// If its user's patches made that version: how many more bytes they may replace unread and untold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<u64>,
+    /// Its process, or an ancestor, had a lock or a lock file at the time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_under_lock: bool,
 }
 
 impl Load {
@@ -50,6 +54,7 @@ impl Load {
             has_older: false,
             held_another: false,
             allowance: None,
+            is_under_lock: false,
         }
     }
 
@@ -58,41 +63,53 @@ impl Load {
         (self.version, self.uid) == (other.version, other.uid)
             && self.share >= other.share
             && self.held_another >= other.held_another
+            && self.is_under_lock >= other.is_under_lock
             && (other.process.is_none() || self.process == other.process)
     }
 }
 
-pub(crate) struct Loads(DiskTable<b'H', u64, (), Vec<Load>>);
+/// A lock's name that a process here has filled. A script has a command do that.
+pub(crate) struct LockFile {
+    pub spot: Spot,
+    pub maker: ProcessId,
+    pub script: Option<ProcessId>,
+}
+
+pub(crate) struct Loads {
+    rows: DiskTable<b'H', u64, (), Vec<Load>>,
+    /// Those under which a read may be made, latest first. A restart forgets them.
+    pub lock_files: VecDeque<LockFile>,
+}
 
 impl Loads {
     pub fn new(disk: Arc<dyn StoredRows>) -> Self {
-        Self(DiskTable::new(disk))
+        Self { rows: DiskTable::new(disk), lock_files: VecDeque::new() }
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
-        self.0.take_rows(out);
+        self.rows.take_rows(out);
     }
 
     pub fn of(&self, version: OpId, uid: u32) -> impl Iterator<Item = Load> + use<> {
-        let row = self.0.get(&key(version)).into_iter().flatten();
+        let row = self.rows.get(&key(version)).into_iter().flatten();
         row.filter(move |it| (it.version, it.uid) == (version, uid))
     }
 
     pub fn add(&mut self, load: Load) {
-        let mut row = self.0.get(&key(load.version)).unwrap_or_default();
+        let mut row = self.rows.get(&key(load.version)).unwrap_or_default();
         if !row.iter().any(|it| it.covers(&load)) {
             row.retain(|it| !load.covers(it));
             row.insert(0, load);
             row.truncate(MAX_LOADS_IN_ROW);
-            self.0.insert(key(load.version), row);
+            self.rows.insert(key(load.version), row);
         }
     }
 
     /// What a process has read stays its user's.
     pub fn note_ended(&mut self, process: ProcessId, version: OpId) {
-        let Some(mut row) = self.0.get(&key(version)) else { return };
+        let Some(mut row) = self.rows.get(&key(version)) else { return };
         let own = Vec::from_iter(row.extract_if(.., |it| it.process == Some(process)));
-        self.0.insert(key(version), row);
+        self.rows.insert(key(version), row);
         own.into_iter().for_each(|it| self.add(Load { process: None, held_another: false, ..it }));
     }
 }

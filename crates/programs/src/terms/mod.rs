@@ -3,9 +3,11 @@
 mod caller;
 mod node;
 mod reading;
+mod replacing;
 mod writing;
 
 pub use caller::*;
 pub use node::*;
 pub use reading::*;
+pub use replacing::*;
 pub use writing::*;

@@ -1,10 +1,20 @@
-//! A colleague is told when their work is lost though some read seemed to have loaded it.
+//! A save that loses a colleague's work conflicts, or they are told, though some read seemed to load it.
 
 use crate::support::*;
 
+const COMPARE_AND_COPY: &str = r#"mine, _ = (open(it, "rb").read() for it in sys.argv[1:])
+open(sys.argv[2], "wb").write(mine)"#;
+const MAP_AND_COPY: &str = r#"with open(sys.argv[2]) as it: mmap.mmap(it.fileno(), 0, prot=1)[0]
+open(sys.argv[2], "w").write(open(sys.argv[1]).read())"#;
+
+fn python(program: &str) -> String {
+    format!("python3 -c 'import mmap, sys\n{program}' $L $F")
+}
+
 /// For each file Ann runs the first command, Bob the second and Ann the third. `$L` is a file on
-/// a local disk. Returns the files that Bob is warned of, and those that he is told of quietly.
-fn told_after(cases: &[(&str, [&str; 3])]) -> [Vec<String>; 2] {
+/// a local disk. Returns the files that conflict, the others that Bob is warned of, and those that he
+/// is told of quietly.
+fn outcomes(cases: &[(&str, [&str; 3])]) -> [Vec<String>; 3] {
     let ((_studio, a, b), local) = (Studio::pair(), tempfile::tempdir().unwrap());
     a.shell("mkdir p");
     for (step, (here, there)) in [(&a, &b), (&b, &a), (&a, &b)].into_iter().enumerate() {
@@ -14,33 +24,40 @@ fn told_after(cases: &[(&str, [&str; 3])]) -> [Vec<String>; 2] {
         }
         converge(here, there);
     }
-    assert_no_conflicts(&[&a, &b]);
-    let notices: Vec<Value> = serde_json::from_value(b.json(&["notices"])).unwrap();
-    [false, true].map(|is_quiet| {
-        let notices = notices.iter().map(Value::to_string);
-        let notices = String::from_iter(notices.filter(|it| it.contains(QUIETLY) == is_quiet));
+    let among = |text: &str| {
         let files = cases.iter().map(|(file, _)| file.to_string());
-        files.filter(|file| notices.contains(&format!("/p/{file}"))).collect()
-    })
+        Vec::from_iter(files.filter(|file| text.contains(&format!("/p/{file}"))))
+    };
+    let conflicts = among(&b.json(&["conflicts"]).to_string());
+    let notices: Vec<Value> = serde_json::from_value(b.json(&["notices"])).unwrap();
+    let [warned, quiet] = [false, true].map(|is_quiet| {
+        let notices = notices.iter().map(Value::to_string);
+        let mut told =
+            among(&String::from_iter(notices.filter(|it| it.contains(QUIETLY) == is_quiet)));
+        told.retain(|it| !conflicts.contains(it));
+        told
+    });
+    [conflicts, warned, quiet]
 }
 
 #[test]
-fn u4_putting_back_an_earlier_version_is_told_whatever_was_read() {
+fn u4_putting_back_an_earlier_version_conflicts_after_another_programs_read() {
     let first = "head -c 5M /dev/urandom > $L; cp $L $F";
     let paint = "cksum $F; head -c 5M /dev/urandom > $F";
     let cases = [("back", [first, paint, "cksum $F; cp $L $F"]), ("new", [first, paint, paint])];
-    assert_eq!(told_after(&cases), [["back"], ["new"]]);
+    assert_eq!(outcomes(&cases), [vec!["back"], vec![], vec!["new"]]);
 }
 
 #[test]
-fn u5_dropping_all_that_a_colleague_changed_is_told_whatever_was_read() {
+fn u5_dropping_all_that_a_colleague_changed_conflicts_whatever_was_read() {
     let (first, edit) = ("seq 500 > $L; cp $L $F", "sed -i s/^70$/bob/ $F");
     let cases = [
         ("stale", [first, edit, "cksum $F; echo ann >> $L; cp $L $F"]),
         ("renamed", [first, edit, "cksum $F; sed s/^9$/ann/ $L > $F.tmp; mv $F.tmp $F"]),
+        ("mapped", [first, edit, &format!("echo ann >> $L; {}", python(MAP_AND_COPY))]),
         ("fresh", [first, edit, "cp $F $L; echo ann >> $L; cp $L $F"]),
     ];
-    assert_eq!(told_after(&cases), [vec!["stale", "renamed"], vec!["fresh"]]);
+    assert_eq!(outcomes(&cases), [vec!["stale", "renamed", "mapped"], vec![], vec!["fresh"]]);
 }
 
 #[test]
@@ -60,7 +77,7 @@ fn u6_patches_that_add_up_and_a_read_of_only_ones_own_appendix_are_told() {
         ("cut", [":", work, cut]),
         ("own", [":", work, own]),
     ];
-    assert_eq!(told_after(&cases), [vec!["all", "cut", "own"], vec!["all", "half", "cut"]]);
+    assert_eq!(outcomes(&cases), [vec![], vec!["all", "cut", "own"], vec!["all", "half", "cut"]]);
 }
 
 #[test]
@@ -70,14 +87,49 @@ fn u6_a_numbered_copy_that_a_person_made_is_no_backup() {
         ("moved", [":", "seq 8 > $F; mv $F ${F}2", "seq 4 > $F; rm ${F}2"]),
         ("backup", [":", "seq 7 > $F; mv $F $F.bak", "seq 3 > $F; rm $F.bak"]),
     ];
-    assert_eq!(told_after(&cases), [vec!["copied", "moved"], vec![]]);
+    assert_eq!(outcomes(&cases), [vec![], vec!["copied", "moved"], vec![]]);
 }
 
 #[test]
-fn u5_a_stale_edit_of_a_compressed_file_is_told_after_another_programs_load() {
-    let stale = "cksum $F; seq 0 500 | gzip > $F";
-    let cases = [("packed", ["seq 500 | gzip > $F", "cksum $F; seq 600 | gzip > $F", stale])];
-    assert_eq!(told_after(&cases), [vec![], vec!["packed"]]);
+fn u5_a_stale_edit_of_a_compressed_file_conflicts_and_one_that_cannot_be_compared_is_told() {
+    let steps = |pack: &str, last: &str| {
+        let [first, bobs, anns] =
+            ["", "s/^70$/bob/", last].map(|it| format!("seq 500 | sed '{it}' | {pack} > $L"));
+        [
+            format!("{first}; cp $L $F"),
+            format!("{bobs}; {}", python(COMPARE_AND_COPY)),
+            format!("{anns}; {}", python(COMPARE_AND_COPY)),
+        ]
+    };
+    let zip = "python3 -c 'import sys, io, zipfile; out = io.BytesIO()
+with zipfile.ZipFile(out, \"w\", 8) as it: it.writestr(\"cut\", sys.stdin.read())
+sys.stdout.buffer.write(out.getvalue())'";
+    let (stale, fresh) = ("s/^90$/ann/", "s/^70$/bob/; s/^90$/ann/");
+    let unknown = "(head -c 4 /dev/zero; sha512sum | tr -d '\\n')";
+    let all = [
+        ("gzip", steps("gzip", stale)),
+        ("zip", steps(zip, stale)),
+        ("fresh", steps("gzip", fresh)),
+        ("unknown", steps(unknown, stale)),
+    ];
+    let cases = all.each_ref().map(|(file, steps)| (*file, steps.each_ref().map(String::as_str)));
+    assert_eq!(outcomes(&cases), [vec!["gzip", "zip"], vec![], vec!["unknown"]]);
+}
+
+#[test]
+fn k1_an_edit_of_the_same_line_a_revert_and_a_turn_under_a_lock_commit() {
+    let (first, edit) = ("seq 500 > $L; cp $L $F", "sed -i s/^70$/bob/ $F");
+    let undo = "cksum $F; echo ann >> $L; cp $L $F";
+    let cases = [
+        ("same", [first, edit, "sed -i s/bob/ann/ $F"]),
+        ("added", [first, "echo bob >> $F", "sed -i s/bob/ann/ $F"]),
+        ("reverted", [first, edit, "sed -i s/bob/70/ $F"]),
+        ("flocked", [first, edit, &format!("export F L; flock job sh -c '{undo}'")]),
+        ("guarded", [first, edit, &format!("mkdir job.lock; {undo}; rmdir job.lock")]),
+        ("late", [first, edit, "cksum $F; echo ann >> $L; flock job cp $L $F"]),
+    ];
+    let warned = vec!["added", "reverted", "flocked", "guarded"];
+    assert_eq!(outcomes(&cases), [vec!["late"], warned, vec![]]);
 }
 
 #[test]
@@ -95,5 +147,5 @@ open(sys.argv[2], \"{mode}\").write(mine)' $L $F"
         ("patched", [first, edit, &stale("r+")]),
         ("fresh", [first, edit, "sed -i s/^90$/an/ $F"]),
     ];
-    assert_eq!(told_after(&cases), [vec!["large", "patched"], vec![]]);
+    assert_eq!(outcomes(&cases), [vec!["large", "patched"], vec![], vec![]]);
 }

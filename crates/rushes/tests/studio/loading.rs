@@ -164,7 +164,7 @@ fn o100_first_peeks_at_a_small_file_are_no_load() {
 }
 
 #[test]
-fn known_bug_o100_touching_one_byte_of_its_mapping_brings_only_a_notice() {
+fn o100_touching_one_byte_of_its_mapping_is_no_proof_of_a_load() {
     let touch = |path: &_| {
         assert_eq!(Mapping::new(&File::open(path).unwrap(), 1).bytes(), b"b");
     };

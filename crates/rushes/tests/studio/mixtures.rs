@@ -63,6 +63,8 @@ fn x1_an_outdated_programs_stores_conflict_and_its_append_or_locked_write_commit
     open_and_peek(&a, "p/appended").write_all_at(b"ann", BYTES as u64).unwrap();
     let locked = open_and_peek(&a, "p/locked");
     locked.lock().unwrap();
+    assert_eq!(locked.write_all_at(b"ann", 0).unwrap_err().raw_os_error(), Some(libc::ESTALE));
+    locked.read_exact_at(&mut [0], 0).unwrap();
     locked.write_all_at(b"ann", 0).unwrap();
     drop(locked);
     converge(&a, &b);

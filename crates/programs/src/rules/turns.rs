@@ -1,0 +1,89 @@
+//! A program that reads a file under a lock, and then saves it, is taking its turn. What it writes may
+//! well undo the last turn, as a queue's worker or a flag's toggler does, and is no sign of an old copy.
+
+use rushes_ledger::{OpId, Place, Proof};
+
+use super::bases::family;
+use crate::state::bases::{Extent, Owner};
+use crate::state::loads::{Load, LockFile};
+use crate::{Caller, Judge, Now};
+
+/// Forgetting one can only add a conflict.
+const MAX_LOCK_FILES: usize = 64;
+/// A larger file is only named like a lock, as `Cargo.lock` is.
+const MAX_LOCK_FILE_BYTES: u64 = 4096;
+
+impl Judge {
+    /// The caller is filling that name.
+    pub(crate) fn note_if_lock_file(&mut self, caller: &Caller, place: &Place) {
+        if self.settings().is_lock(&place.name) {
+            let (spot, script) = (place.spot(), caller.ancestors.first().copied());
+            self.loads.lock_files.retain(|it| it.spot != spot);
+            self.loads.lock_files.truncate(MAX_LOCK_FILES - 1);
+            self.loads.lock_files.push_front(LockFile { spot, maker: caller.process, script });
+        }
+    }
+
+    /// Whether the caller or an ancestor has a lock that may be for the file at `place`.
+    fn has_lock_for(&self, caller: &Caller, place: &Place) -> bool {
+        let family = family(caller);
+        let is_client = caller.process.is_client();
+        let mut lock_files = self.loads.lock_files.iter().filter(|it| {
+            let is_beside = !is_client && it.spot.folder == place.folder;
+            family.contains(&it.maker)
+                || (is_beside && it.script.is_some_and(|it| family.contains(&it)))
+        });
+        let has_lock_file = lock_files.any(|it| {
+            self.shown_at(&it.spot).is_some_and(|lock| {
+                let is_held = lock.saved.as_ref().is_none_or(|it| {
+                    it.content.size() <= MAX_LOCK_FILE_BYTES
+                        && !self.is_colleagues(lock.file, it.version)
+                });
+                is_held && (!is_client || has_stem_of(&lock.place, place))
+            })
+        });
+        // A client is many programs, so only a lock on this very file says anything.
+        has_lock_file
+            || match is_client {
+                true => self
+                    .shown_at(&place.spot())
+                    .is_some_and(|it| self.is_locked_by(it.file, &family)),
+                false => self.has_any_lock(&family),
+            }
+    }
+
+    pub(crate) fn note_if_under_lock(&mut self, by: &Caller, place: &Place, version: OpId) {
+        if self.has_lock_for(by, place) {
+            let process = Some(by.process);
+            self.loads.add(Load { process, is_under_lock: true, ..Load::peek(version, by.uid) });
+        }
+    }
+
+    /// For a save at `place` on `base`.
+    pub(crate) fn prove_turn(
+        &self,
+        now: Now,
+        proof: &mut Proof,
+        makers: &[&Caller],
+        place: &Place,
+        base: Option<OpId>,
+    ) {
+        let Some(base) = base.filter(|it| self.was_read(*it, &proof.uids)) else { return };
+        let memory =
+            self.bases.get(&place.spot(), &Vec::from_iter(makers.iter().map(|it| it.process)));
+        for by in makers {
+            let (family, has_lock) = (family(by), self.has_lock_for(by, place));
+            let mut reads = self.loads.of(base, by.uid).filter(|it| it.is_under_lock);
+            proof.has_read_under_lock |=
+                reads.any(|it| has_lock || it.process.is_some_and(|it| family.contains(&it)));
+            let own = memory.of(Owner::Process(by.process), now);
+            proof.holds_lock |= has_lock && own.is_none_or(|it| it.held() == Extent::NOTHING);
+        }
+    }
+}
+
+/// As `bin.lck` has that of `bin.avb`, and `bin.avb.lock` too.
+fn has_stem_of(lock: &Place, file: &Place) -> bool {
+    let stem = |it: &Place| it.name.as_bytes().split(|it| *it == b'.').next().map(<[u8]>::to_vec);
+    lock.folder == file.folder && stem(lock) == stem(file)
+}

@@ -1,0 +1,63 @@
+//! A save over a colleague's version, and what its content says of it.
+
+use rushes_format::FileRef;
+use rushes_ledger::{Base, Change, Cursor, Entry, OpId, Submission};
+
+/// How well a save's content shows that it was made without a colleague's version. Weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Suspicion {
+    /// It has their work, or changes the very lines that they did, or is another text altogether.
+    None,
+    /// The comparison failed, or the format allows none.
+    Unknown,
+    /// It has none of their work, but may only have written over that.
+    Weak,
+    /// It looks outdated, though an honest edit of their very lines can look the same.
+    Likely,
+    /// It undoes all that they changed.
+    Strong,
+    /// It is exactly an earlier version.
+    Return,
+}
+
+/// A save that would commit over another person's version.
+pub struct Replacement {
+    pub theirs: Entry,
+    /// Where to begin reading its history.
+    pub history_from: Cursor,
+    pub content: FileRef,
+    pub uids: Vec<u32>,
+    /// It is only ever told of: a database's commit, a turn under a lock, a command or a backup.
+    pub is_exempt: bool,
+    /// Its process has loaded that version and no other.
+    pub has_only_theirs: bool,
+    /// It has that, or a lock and no other version, as git has while it checks a file out.
+    pub may_return: bool,
+}
+
+impl Replacement {
+    /// Makes `sent` a conflict, or takes away the proof that would spare the owners a notice.
+    ///
+    /// Another attempt at the operation may be judged otherwise. The hub goes by the first to arrive.
+    pub fn judge(&self, sent: &mut Submission, suspicion: Suspicion) {
+        let is_outdated = match suspicion {
+            Suspicion::None | Suspicion::Unknown | Suspicion::Weak => false,
+            Suspicion::Likely => !self.has_only_theirs,
+            Suspicion::Strong => true,
+            Suspicion::Return => !self.may_return,
+        };
+        if let (Change::Put(put), true) = (&mut sent.operation.change, is_outdated)
+            && !self.is_exempt
+        {
+            let none = Base::Edited(OpId::NONE);
+            put.base = if put.base.may_follow() { none } else { none.staying() };
+        }
+        let proof = &mut sent.proof;
+        if suspicion >= Suspicion::Weak {
+            proof.loaded.clear();
+            proof.is_blind |= proof.overwrites;
+        } else if suspicion == Suspicion::Unknown && !self.is_exempt {
+            proof.second_hand = proof.loaded.clone();
+        }
+    }
+}
