@@ -86,7 +86,8 @@ impl NodeFlags {
         let passed_streams = settings.passthrough.unwrap_or_default();
         let options = MountOptions { allow_other, threads, gateway_data, passed_streams };
         let carried = mount_point.iter().flat_map(MountPoint::carried_drafts).collect();
-        let config = Config { carried, ..config(enrolment, settings, folder)? };
+        let handover = mount_point.as_ref().map(MountPoint::handover).unwrap_or_default();
+        let config = Config { carried, handover, ..config(enrolment, settings, folder)? };
 
         rushes_terminal::raise_open_file_limit()?;
 
@@ -128,6 +129,7 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
         wait_for_hub: settings.wait_for_hub.unwrap_or_default(),
         drive: settings.drive,
         carried: Vec::new(),
+        handover: Default::default(),
         swarm: rushes_swarm::Settings {
             is_weight_fixed: settings.weight.is_some(),
             lan_first: settings.lan_first.unwrap_or(true),

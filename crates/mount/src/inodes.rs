@@ -23,6 +23,7 @@ use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
 use self::inheriting::Inheritance;
+pub(crate) use self::inheriting::Wanted;
 use crate::body::Body;
 use crate::failure::Result;
 use crate::passthrough::Backing;
@@ -88,8 +89,10 @@ pub(crate) struct Inode {
     pub has_been_echoed: bool,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
-    /// An earlier process gave it to the kernel.
+    /// An earlier process gave it to the kernel, and it takes no new open.
     is_inherited: bool,
+    /// The version that the record says it shows.
+    recorded: Option<OpId>,
     /// The one process that may read it through the page cache, while it is in use.
     cached_for: Option<u32>,
     first_met: SystemTime,
@@ -137,6 +140,7 @@ impl Inode {
             has_been_echoed: false,
             is_set_aside: false,
             is_inherited: false,
+            recorded: None,
             cached_for: None,
             first_met: SystemTime::now(),
             met_at: None,
@@ -323,8 +327,10 @@ impl Inodes {
 
     /// Counts one lookup of an inode that shows this.
     pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
-        if shows == Shows::Folder {
-            self.wake_folder(node, attributes);
+        match shows {
+            Shows::Folder => self.wake_folder(node, attributes),
+            Shows::Version(version) => self.wake_version(node, version, attributes),
+            Shows::Draft(_) => {}
         }
         let number = self.find(node, shows).unwrap_or_else(|| {
             let mut number = attributes.ino;
@@ -333,6 +339,7 @@ impl Inodes {
                 self.next_spare_number += 1;
             }
             self.by_node.entry(node).or_default().push(number);
+            self.inheritance.newly_held.push(node);
             number
         });
         let new = || Box::new(Inode::new(node, shows, attributes));
@@ -433,6 +440,7 @@ impl Inodes {
     /// Its handles have moved on to other bytes, and its pages are right only when just dropped.
     pub fn set_aside(&mut self, number: INodeNo, shows: Shows) {
         self.update(number, |inode| (inode.shows, inode.is_set_aside) = (shows, true));
+        self.record_shown(number);
     }
 
     /// Whether a writer may turn the inode into its draft without anyone else noticing.

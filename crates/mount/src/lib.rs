@@ -36,6 +36,7 @@ mod solo;
 mod splicing;
 mod sqlite;
 mod stale_pages;
+mod strays;
 mod takeover;
 mod turns;
 mod volume;

@@ -1,5 +1,6 @@
 //! One process's time as the server of a mount: making it or taking it over, and ending it.
 
+use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use fuser::{Config, InitFlags, MountOption, Session, SessionACL, SessionUnmounter};
+use rushes_drive::Handover;
 use rushes_launcher::Link;
 use rushes_workstation::{CarriedDraft, Workstation};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +20,7 @@ use crate::solo::Solo;
 use crate::takeover::{Held, Record, Terms, connection};
 use crate::turns::Turns;
 use crate::volume::Volume;
-use crate::{MountOptions, echo, invalidation, mount_point, pruning};
+use crate::{MountOptions, echo, invalidation, mount_point, pruning, strays};
 
 /// One thread may be syncing the journal for its own request.
 const MIN_THREADS: usize = 2;
@@ -35,7 +37,7 @@ pub struct MountPoint {
 
 impl MountPoint {
     /// Says why `folder` cannot be mounted on, before anything slower is started. It makes the
-    /// folder if need be, and removes a mount that a killed process left there.
+    /// folder if need be.
     pub fn check(folder: &Path, allow_other: bool, mut launcher: Option<Link>) -> Result<Self> {
         // Any call on that folder would wait for this very process.
         if let Some(kept) = launcher.as_mut().and_then(|it| it.inherited.take()) {
@@ -50,12 +52,17 @@ impl MountPoint {
         }
         mount_point::check_device()?;
         mount_point::prepare(folder)?;
-        Ok(Self { folder: folder.canonicalize()?, launcher, inherited: None })
+        Ok(Self { folder: mount_point::resolve(folder)?, launcher, inherited: None })
     }
 
     /// The workstation must start with these.
     pub fn carried_drafts(&self) -> impl Iterator<Item = CarriedDraft> {
         self.inherited.iter().flat_map(|it| &it.2.carried).map(|it| it.draft.clone())
+    }
+
+    /// And with this.
+    pub fn handover(&self) -> Handover {
+        self.inherited.as_ref().map(|it| it.2.drive.clone()).unwrap_or_default()
     }
 }
 
@@ -63,7 +70,7 @@ impl MountPoint {
 pub struct Mount {
     volume: Arc<Volume>,
     folder: PathBuf,
-    /// `None` if another process mounted it.
+    /// `None` if another process mounted it, or it covers a dead mount.
     unmounter: Option<SessionUnmounter>,
     ended: CancellationToken,
 }
@@ -89,13 +96,25 @@ impl Mount {
         let volume = Arc::new(Volume::new(workstation.clone(), turns, passthrough));
         let solo = Arc::new(Solo::default());
         let (requests, config) = (Requests::new(volume.clone(), solo.clone()), config(options));
+        let had_handover = inherited.as_ref().is_some_and(|it| it.1.has_handover);
+        let mut bare = None;
         let (session, unmounter, mut held) = match inherited {
             Some((device, terms, held)) => {
                 let session = connection::resume(requests, &device, &terms, config)?;
-                let terms = Some(Terms { generation: terms.generation + 1, ..terms });
+                let terms =
+                    Some(Terms { generation: terms.generation + 1, has_handover: true, ..terms });
                 (session, None, Held { terms, ..held })
             }
-            None => {
+            None => 'mounted: {
+                if mount_point::is_dead(&folder)
+                    && let Ok(device) = mount_point::cover(&folder, options.allow_other)
+                {
+                    let session = Session::from_fd(requests, device, config.acl, config)?;
+                    let terms = Some(first_terms(&volume, &folder));
+                    break 'mounted (session, None, Held { terms, ..Held::default() });
+                }
+                mount_point::remove_dead(&folder)?;
+                bare = File::open(&folder).ok();
                 let mut session = Session::new(requests, &folder, &config).with_context(|| {
                     let folder = folder.display();
                     format!(
@@ -123,18 +142,21 @@ impl Mount {
         let kept_device = keeper.as_ref().map(|_| session.as_fd().as_raw_fd());
         invalidation::start(volume.clone(), session.notifier(), kept_device)?;
         if generation > 0 {
-            volume.inherit(&mut held, generation);
+            volume.inherit(&mut held, generation, had_handover);
             tracing::info!(open_files = held.handles.len(), "taking the drive over");
         }
         if let Some(keeper) = keeper {
-            volume.record.begin(keeper, session.as_fd().try_clone_to_owned()?, &held)?;
+            volume.begin_record(keeper, session.as_fd().try_clone_to_owned()?, &mut held)?;
         }
         if generation > 0 {
-            volume.resume(&held);
+            volume.resume(&held, had_handover);
             // It fails if the drive has been unmounted meanwhile, which the session will find.
             session.notifier().resend().ok();
         }
 
+        if let Some(bare) = bare {
+            strays::rescue(workstation.clone(), bare, folder.clone());
+        }
         let ended = CancellationToken::new();
         let mount = Self { volume: volume.clone(), folder: folder.clone(), unmounter, ended };
         tokio::spawn(mount.ended.clone().run_until_cancelled_owned(pruning::run(workstation)));
@@ -160,17 +182,29 @@ impl Mount {
     /// Returns once someone has unmounted the drive, and no program uses it any more.
     pub async fn ended(&self) {
         self.ended.cancelled().await;
+        self.remove_covered();
+    }
+
+    fn is_in_its_folder(&self) -> bool {
+        self.volume.device.get() == Some(&device_of(&self.folder))
+    }
+
+    /// The dead mount that this one was made over.
+    fn remove_covered(&self) {
+        if !self.is_in_its_folder() {
+            mount_point::remove_dead(&self.folder).unwrap_or_else(|it| tracing::warn!("{it:#}"));
+        }
     }
 
     /// Takes the drive out of its folder. Files that are still open work until the process ends,
     /// and their unsaved bytes are recovered at the next start.
-    pub async fn unmount(self) -> Result<()> {
+    pub async fn unmount(mut self) -> Result<()> {
         self.ended.cancel();
         self.volume.record.end();
-        let unmount = move || match self.unmounter {
+        let unmount = move || match self.unmounter.take() {
             Some(mut unmounter) => unmounter.unmount(),
-            None if self.volume.device.get() == Some(&device_of(&self.folder)) => {
-                mount_point::detach(&self.folder)
+            None if self.is_in_its_folder() => {
+                mount_point::detach(&self.folder).map(|()| self.remove_covered())
             }
             None => Ok(()),
         };
@@ -203,5 +237,6 @@ fn first_terms(volume: &Volume, folder: &Path) -> Terms {
         protocol: (protocol.0, protocol.1),
         offered: offered.bits(),
         generation: 0,
+        has_handover: true,
     }
 }

@@ -2,12 +2,14 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::mount::{MntFlags, umount2};
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::thread::{CapabilitySet, capabilities};
 
 const FUSE_DEVICE: &str = "/dev/fuse";
@@ -37,18 +39,69 @@ pub(crate) fn check_right_to_inspect() -> Result<()> {
     Ok(())
 }
 
-/// Leaves `folder` an empty folder with nothing mounted on it, or says why it cannot be one.
-pub(crate) fn prepare(folder: &Path) -> Result<()> {
-    let shown = folder.display();
+/// Whether a killed process has left its mount there.
+pub(crate) fn is_dead(folder: &Path) -> bool {
     // The second is for a mount whose process is only just ending.
     let is_dead = |errno| [nix::Error::ENOTCONN, nix::Error::ECONNABORTED].contains(&errno);
     // The kernel answers `stat` from its cache, but always asks the server for `statfs`.
-    while nix::sys::statfs::statfs(folder).is_err_and(is_dead) {
+    nix::sys::statfs::statfs(folder).is_err_and(is_dead)
+}
+
+pub(crate) fn remove_dead(folder: &Path) -> Result<()> {
+    let shown = folder.display();
+    while is_dead(folder) {
         tracing::info!(folder = %shown, "removing the mount that a killed process left");
         detach(folder).with_context(|| {
             format!("{shown} holds a dead mount; remove it with `fusermount3 -uz {shown}`")
         })?;
     }
+    Ok(())
+}
+
+/// Mounts over a dead mount, so that the folder is never bare. Returns the device. Only root may.
+pub(crate) fn cover(folder: &Path, allow_other: bool) -> io::Result<OwnedFd> {
+    // One is enough.
+    while covers_a_mount(folder) && is_dead(folder) {
+        umount2(folder, MntFlags::MNT_DETACH)?;
+    }
+    let device = OpenOptions::new().read(true).write(true).open(FUSE_DEVICE)?;
+    let (user, group) = (nix::unistd::getuid(), nix::unistd::getgid());
+    let options = format!(
+        "fd={},rootmode=40000,user_id={user},group_id={group}{}",
+        device.as_raw_fd(),
+        if allow_other { ",allow_other" } else { "" }
+    );
+    let flags = MsFlags::MS_NOATIME | MsFlags::MS_NODEV | MsFlags::MS_NOSUID;
+    mount(Some("rushes"), folder, Some("fuse.rushes"), flags, Some(&*options))?;
+    Ok(device.into())
+}
+
+/// Whether the mount there lies directly on another of Rushes.
+fn covers_a_mount(folder: &Path) -> bool {
+    let table = fs::read_to_string("/proc/self/mountinfo").unwrap_or_default();
+    let ours = table.lines().filter(|it| it.contains(" - fuse.rushes "));
+    let rows = Vec::from_iter(ours.map(|it| Vec::from_iter(it.split(' '))));
+    let top = statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
+    let device = top.map(|it| format!("{}:{}", it.stx_dev_major, it.stx_dev_minor));
+    // Each row begins with its id, its parent's, its device, its root and its folder.
+    let mut tops = rows.iter().filter(|it| device.as_deref() == Ok(it[2]));
+    tops.any(|top| rows.iter().any(|it| it[0] == top[1] && it[4] == top[4]))
+}
+
+/// Its path, absolute and with no symlinks, even if it holds a dead mount.
+pub(crate) fn resolve(folder: &Path) -> io::Result<PathBuf> {
+    let opened = rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd()))
+        .or_else(|_| folder.canonicalize())
+}
+
+/// Leaves `folder` an empty folder with nothing mounted on it, or says why it cannot be one. A dead
+/// mount stays, so that programs go on getting errors and save nothing in the bare folder.
+pub(crate) fn prepare(folder: &Path) -> Result<()> {
+    if is_dead(folder) {
+        return Ok(());
+    }
+    let shown = folder.display();
     fs::create_dir_all(folder)
         .with_context(|| format!("cannot make the folder {shown}; choose another mount point"))?;
     let context = || format!("cannot read the mount point {shown}; choose a folder of your own");

@@ -80,12 +80,11 @@ impl Local {
         let fill = |id: DraftId| {
             let draft = self.staged.staging.draft(id.0, &Default::default());
             // As changes, so that a crash finds them.
-            let copied = self.bytes_of(content).and_then(|it| draft.copy_from(&it, 0, 0, it.len()));
-            let copied = copied.inspect_err(|it| {
-                tracing::error!("a file that is being written is lost to its program: {it}")
-            });
-            copied.is_ok().then(|| self.staged.add_draft(draft)).is_some()
+            let bytes = self.bytes_of(content)?;
+            draft.copy_from(&bytes, 0, 0, bytes.len()).map(|_| self.staged.add_draft(draft))
         };
-        self.with_drive(|drive, _| drive.take_up(*id, state, fill));
+        if let Err(error) = self.with_drive(|drive, _| drive.take_up(*id, state, fill)) {
+            tracing::error!("a file that is being written is lost to its program: {error}");
+        }
     }
 }

@@ -54,7 +54,7 @@ pub async fn export_queue(
     let cannot = || format!("cannot export into {}", folder.display());
     let copy = prepare(&enrolment.folder, folder).with_context(cannot)?;
     let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
-    let (_data_lock, local, ..) = recover(enrolment, data, settings, &[])?;
+    let (_data_lock, local, ..) = recover(enrolment, data, settings, (&[], &Default::default()))?;
     crate::revoked::note_user(&local, enrolment);
     let exported = write_saves(&local, cache_folder, folder, all_committed).await;
     local.close();
@@ -74,7 +74,7 @@ pub fn count_unsent_saves(enrolment: &Enrolment, settings: Settings) -> anyhow::
     let scratch = tempfile::tempdir_in(&enrolment.folder)?;
     let copy = prepare(&enrolment.folder, scratch.path())?;
     let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
-    let (_data_lock, local, ..) = recover(enrolment, data, settings, &[])?;
+    let (_data_lock, local, ..) = recover(enrolment, data, settings, (&[], &Default::default()))?;
     let count =
         local.peek(|drive| drive.committed_saves(false).chain(drive.unsent_saves()).count());
     local.close();

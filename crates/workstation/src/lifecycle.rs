@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rushes_drive::{Notice, Task};
+use rushes_drive::{Handover, Notice, Task};
 use rushes_format::Sealer;
 use rushes_hub_api::gossip::Keyring;
 use rushes_hub_api::{Enrolment, HubClient};
@@ -55,6 +55,7 @@ pub struct Config {
     pub swarm: rushes_swarm::Settings,
     /// What the last process has handed over.
     pub carried: Vec<crate::CarriedDraft>,
+    pub handover: Handover,
 }
 
 impl Workstation {
@@ -68,7 +69,7 @@ impl Workstation {
         let is_ephemeral = enrolment.member.ephemeral.is_some();
         let settings = rushes_drive::Settings { closes_wait, is_ephemeral, ..config.drive.clone() };
         let (data_lock, local, tasks, archive) =
-            recover(enrolment, &data, settings, &config.carried)?;
+            recover(enrolment, &data, settings, (&config.carried, &config.handover))?;
 
         let secret =
             enrolment.secrets.studio.clone().context("the enrolment has no studio secret")?;
@@ -172,15 +173,17 @@ pub(crate) fn recover(
     enrolment: &Enrolment,
     data: &Path,
     settings: rushes_drive::Settings,
-    carried: &[crate::CarriedDraft],
+    (carried, handover): (&[crate::CarriedDraft], &Handover),
 ) -> anyhow::Result<(File, Local, mpsc::UnboundedReceiver<Errand>, Archive)> {
     let data_lock = lock_data_folder(data)?;
     let (local, errands) = Local::open(data, enrolment.member.id, settings)?;
     let archive = Archive::load(&local.journal)?;
+    local.with_drive(|drive, _| drive.take_over(handover));
     carried.iter().for_each(|it| local.take_up(it));
     local
         .finish_recovery(&archive.snapshots())
         .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
+    local.with_drive(|drive, now| drive.resume_leases(now, handover));
     Ok((data_lock, local, errands, archive))
 }
 

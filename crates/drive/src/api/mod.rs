@@ -2,6 +2,7 @@
 
 mod colleagues;
 mod desks;
+mod handover;
 mod runtime;
 mod stop;
 mod tickets;
@@ -9,6 +10,8 @@ mod tickets;
 pub(crate) use colleagues::SeenOffline;
 pub use colleagues::{LockAnswer, LockObjection, LockQuestion};
 pub use desks::{DeskAnswer, DeskContent, DeskEntry, DeskQuestion, Sought};
+pub(crate) use handover::OwedBecause;
+pub use handover::{CarriedLease, CarriedLock, Handover, HandoverEntry, KeepHandover};
 pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Source, Status, Task, Wanted, Writes,
 };

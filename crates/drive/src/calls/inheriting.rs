@@ -1,13 +1,18 @@
 //! For a mount that carries on with the files that programs opened under an earlier process.
 
-use rushes_format::codec;
+use std::io;
+
+use rushes_format::{FileRef, codec};
 use rushes_ledger::{FileId, Name};
 use rushes_programs::{Draft, Handle, Live};
 use serde::{Deserialize, Serialize};
 
-use crate::state::nodes::is_spare;
+use crate::state::mirror::Listing;
+use crate::state::nodes::Nodes;
 use crate::state::spot_of;
-use crate::{DraftId, Drive, HandleId, NodeId, Now, Stat};
+use crate::{
+    DraftId, Drive, Growing, HandleId, Handover, HandoverEntry, KeepHandover, NodeId, Now, Stat,
+};
 
 /// All that is known of a draft and its writers.
 #[derive(Serialize, Deserialize)]
@@ -20,16 +25,124 @@ struct Carried<D, L, H> {
 }
 
 impl Drive {
-    /// What shows as a node of that process, or else what is at the name that it had. This goes by
-    /// what is on the disk, and never waits.
-    pub fn inherited(&self, node: NodeId, place: Option<&(NodeId, Name)>) -> Option<Stat> {
-        // Each process numbers its spares afresh.
-        let own = self.shown_as(node).filter(|_| !is_spare(node));
-        let own = own.map(|shown| Stat { node, ..self.stat_of(shown) });
-        own.or_else(|| self.read_only_stat(node)).or_else(|| {
-            let (folder, name) = place?;
-            self.stat_at(&spot_of(self.nodes.file(*folder)?, name))
-        })
+    /// `keep` is given what changes after [`Self::handover`], whenever the writes are taken.
+    pub fn hand_over_through(&mut self, keep: KeepHandover) {
+        self.keep_handover = Some(keep);
+    }
+
+    pub(crate) fn hand_changes_over(&mut self) {
+        let entries = self.take_handover_entries();
+        if let Some(keep) = self.keep_handover.as_mut().filter(|_| !entries.is_empty()) {
+            keep(entries);
+        }
+    }
+
+    fn take_handover_entries(&mut self) -> Vec<HandoverEntry> {
+        let mut entries = Vec::new();
+        self.nodes.take_changes(&mut entries);
+        self.take_lock_changes(&mut entries);
+        entries.extend(self.followed.take_changed().into_iter().map(|it| {
+            HandoverEntry::Followed(
+                it.file,
+                it.run,
+                self.followed.get(&it).and_then(|it| it.newest),
+            )
+        }));
+        entries
+    }
+
+    /// All that the next process would need now.
+    pub fn handover(&mut self) -> Handover {
+        self.nodes.touch_all();
+        self.locks.touch_all();
+        self.followed.touch_all();
+        let mut handover = Handover::default();
+        self.take_handover_entries().into_iter().for_each(|it| handover.apply(it));
+        handover
+    }
+
+    /// The kernel has been given this node: see [`Handover::keep_only`].
+    pub fn note_held(&mut self, node: NodeId) {
+        self.nodes.touch(node);
+    }
+
+    /// Call it straight after [`Self::recover`], and follow it with [`Self::resume_leases`].
+    pub fn take_over(&mut self, handover: &Handover) {
+        self.take_nodes_over(handover);
+        self.take_locks_over(handover);
+        for (&(file, run), newest) in &handover.followed {
+            self.followed.entry(Growing { file, run }).or_default().newest = Some(*newest);
+        }
+    }
+
+    pub(crate) fn take_nodes_over(&mut self, handover: &Handover) {
+        self.nodes = Nodes::default();
+        let queued = self.queue.ops.values().filter_map(|op| Some(op.filling()?.2.node));
+        let in_use = Vec::from_iter(queued.chain(self.drafts.all.values().map(|it| it.node)));
+        for node in in_use.iter().chain(&handover.spares_in_use).chain(handover.bound.values()) {
+            self.nodes.note_in_use(*node);
+        }
+        handover.bound.iter().for_each(|(file, node)| self.nodes.bind(*node, *file));
+        // After a crash, the disk may lack the verdict that merged a folder.
+        for (from, into) in handover.merges().filter(|it| self.queue.making(it.0).is_none()) {
+            self.nodes.merge(from, into);
+        }
+        in_use.into_iter().for_each(|node| self.keep_apart(node));
+    }
+
+    /// Call it once every inherited reader of a recording [follows](Self::follow) that again.
+    pub fn forget_unfollowed_runs(&mut self) {
+        let unfollowed = self.followed.iter().filter(|(_, it)| it.followers == 0);
+        for run in Vec::from_iter(unfollowed.map(|it| *it.0)) {
+            self.followed.remove(&run);
+        }
+    }
+
+    /// A follower has read this much of its run, so its file is looked for if it has moved.
+    pub fn note_followed_to(&mut self, growing: Growing, content: FileRef) {
+        self.followed.entry(growing).or_default().newest.get_or_insert((content, growing.file));
+    }
+
+    /// What shows as a node. This goes by what is on the disk, and never waits.
+    pub fn inherited(&self, node: NodeId) -> Option<Stat> {
+        let own = self.shown_as(node).map(|shown| self.stat_of(shown));
+        let listed = || self.nodes.file(node).filter(|it| self.mirror.listings.contains_key(it));
+        let stat = own.or_else(|| self.read_only_stat(node));
+        stat.or_else(|| Some(self.bare_folder(listed()?))).map(|it| Stat { node, ..it })
+    }
+
+    /// Likewise, what is at a name.
+    pub fn inherited_at(&self, (folder, name): &(NodeId, Name)) -> Option<Stat> {
+        self.stat_at(&spot_of(self.nodes.file(*folder)?, name))
+    }
+
+    /// A program is in a folder that has left the view, and then its place in `parent`. The hub will
+    /// be asked for it by its id.
+    pub fn seek_inherited_folder(&mut self, node: NodeId, parent: NodeId) {
+        let is_listed = |it| self.mirror.listings.contains_key(&it);
+        if let Some(folder) = self.nodes.file(node).filter(|it| !is_listed(*it))
+            && self.nodes.file(parent).is_some_and(is_listed)
+            && self.queue.index.placements.last(&folder).is_none()
+        {
+            self.mirror.listings.insert(folder, Listing::default());
+        }
+    }
+
+    /// For release 1's record, which has no bindings: `node` was what now shows as `shown`. With no
+    /// `node`, that is another file than the kernel takes it for.
+    pub fn rebind_inherited(&mut self, node: Option<NodeId>, shown: NodeId) {
+        // Work done here has its nodes on the disk.
+        let has_work =
+            self.drafts.of(shown).next().is_some() || self.queue.index.nodes.last(&shown).is_some();
+        let Some(file) = self.nodes.file(shown).filter(|_| !has_work) else { return };
+        match node {
+            Some(node) if self.is_folder(file) => self.nodes.merge(node.into(), file),
+            Some(node) => self.bind_node(node, file),
+            None => {
+                let other = self.new_file_id().into();
+                self.bind_node(other, file);
+            }
+        }
     }
 
     /// What the next process needs in order to go on with a draft, provided that the rows are on disk
@@ -52,12 +165,16 @@ impl Drive {
 
     /// Call it before [`Self::recover_drafts`], which sees to the draft if this fails. Its writers keep
     /// their ids. It gets a new one, under which `fill` must stage its bytes.
-    pub fn take_up(&mut self, old: DraftId, carried: &[u8], fill: impl FnOnce(DraftId) -> bool) {
+    pub fn take_up(
+        &mut self,
+        old: DraftId,
+        carried: &[u8],
+        fill: impl FnOnce(DraftId) -> io::Result<()>,
+    ) -> io::Result<()> {
         let id = DraftId(self.new_local_id());
-        let carried = codec::decode::<Carried<Draft, Live, Handle>>(carried).ok();
-        let Some(Carried { draft, live, handles, bound_to }) = carried.filter(|_| fill(id)) else {
-            return;
-        };
+        let Carried::<Draft, Live, Handle> { draft, live, handles, bound_to } =
+            codec::decode(carried).map_err(io::Error::other)?;
+        fill(id)?;
         let (node, has_row) = (draft.node, self.drafts.all.contains_key(&old));
         self.drafts.remove(old);
         // That time was on the last process's clock.
@@ -69,6 +186,7 @@ impl Drive {
         self.drafts.handles.extend(handles);
         self.nodes.note_in_use(node);
         bound_to.inspect(|file| self.bind_node(node, *file));
+        Ok(())
     }
 
     pub fn draft_of_writer(&self, writer: HandleId) -> Option<DraftId> {
@@ -80,6 +198,12 @@ impl Drive {
         let text = "was not saved: its program changed it through a mapping that a crash of the \
                     mount has ended. Open the file again, and make those changes again";
         self.tell(now, self.path_to(&shown.place), text);
+    }
+
+    pub fn tell_of_strays(&mut self, now: Now) {
+        let text = "was unmounted for a moment after a crash, and programs saved files in its bare \
+                    folder. Each is moved into the drive once it is closed";
+        self.tell(now, Default::default(), text);
     }
 
     pub fn tell_of_lost_lock(&mut self, now: Now, node: NodeId) {

@@ -1,8 +1,10 @@
 //! This machine's whole-file locks on the hub. The mount keeps the POSIX table within the machine.
 //!
-//! A crash forgets them all, and the hub lets their leases lapse.
+//! They pass to the next process, if programs do. Otherwise the hub lets their leases lapse.
 
 mod guards;
+mod holders;
+mod inheriting;
 mod names;
 mod office;
 mod owed;
@@ -11,7 +13,7 @@ mod stand_ins;
 mod turns;
 mod unsaved;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
@@ -21,10 +23,13 @@ use rushes_ledger::{
 };
 use rushes_programs::{Basis, Guarded, Mark, Part, Shown};
 
+use self::holders::Holders;
+use self::inheriting::Inheritance;
 use self::owed::{Cause, Owed};
 use super::databases::Databases;
 use super::names::exists;
-use crate::state::queue::{Action, Turn};
+use crate::state::queue::{Action, Op, Turn};
+use crate::state::tracked::Tracked;
 use crate::{
     Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Reach, Saved, Stop, Task,
 };
@@ -41,14 +46,10 @@ const MAX_CLAIMS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Locks {
-    files: BTreeMap<FileId, Lock>,
-    /// The file that was last asked for on behalf of each locked node. A save by renaming gives
-    /// a file another node, so several may share one lock.
-    nodes: BTreeMap<NodeId, FileId>,
-    /// The files that they were before a rename, whose locks they keep.
-    left: BTreeSet<(NodeId, FileId)>,
+    files: Tracked<FileId, Lock>,
+    holders: Holders,
     /// Those on which a program has an exclusive lock, with the first turn under it.
-    exclusive: BTreeMap<NodeId, Turn>,
+    exclusive: Tracked<NodeId, Turn>,
     pub(super) databases: Databases,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Spot, Claim>,
@@ -56,6 +57,7 @@ pub(crate) struct Locks {
     lingering: BTreeMap<NodeId, Duration>,
     owed: Owed,
     office: office::Office,
+    inheritance: Inheritance,
     next_renewal: Option<Duration>,
     /// The last one, and when it was made.
     renewal: Option<(OpId, Duration)>,
@@ -103,6 +105,12 @@ struct Lock {
     name: Option<Place>,
     /// It stands in for this lock file.
     claim: Option<Box<NameClaim>>,
+    /// The incarnation of the earlier process that it was last granted to.
+    granted_to: Option<u64>,
+    /// It is an earlier process's, and no renewal has been answered since.
+    is_inherited: bool,
+    /// An earlier process may have had it, and has not said.
+    is_presumed: bool,
 }
 
 impl Locks {
@@ -131,18 +139,15 @@ impl Locks {
     }
 
     fn bind(&mut self, node: NodeId, file: FileId) {
-        self.left.extend(self.nodes.insert(node, file).map(|old| (node, old)));
-        self.left.remove(&(node, file));
+        self.holders.bind(node, file);
     }
 
     fn files_of(&self, node: NodeId) -> Vec<FileId> {
-        let left = self.left.iter().filter(|it| it.0 == node).map(|it| it.1);
-        self.nodes.get(&node).copied().into_iter().chain(left).collect()
+        self.holders.files_of(node)
     }
 
     fn holders(&self, file: FileId) -> impl Iterator<Item = NodeId> {
-        let all = self.nodes.iter().map(|(node, file)| (*node, *file));
-        all.chain(self.left.iter().copied()).filter(move |it| it.1 == file).map(|it| it.0)
+        self.holders.of(file)
     }
 
     /// Adds what the hub must know of each lock besides its id.
@@ -199,7 +204,8 @@ impl Drive {
 
     /// Some have let go of their locks, and these are left: see [`Self::lock_for`].
     pub fn note_takers(&mut self, node: NodeId, takers: Vec<ProcessId>) {
-        if let Some(lock) = self.locks.nodes.get(&node).and_then(|it| self.locks.files.get_mut(it))
+        if let Some(lock) =
+            self.locks.holders.last_of(node).and_then(|it| self.locks.files.get_mut_untracked(&it))
         {
             lock.takers = takers;
         }
@@ -255,8 +261,8 @@ impl Drive {
     }
 
     fn take_refusal(&mut self, node: NodeId) -> Option<Stop> {
-        let asked = *self.locks.nodes.get(&node)?;
-        let refusal = self.locks.files.get_mut(&asked)?.refusal.take()?;
+        let asked = self.locks.holders.last_of(node)?;
+        let refusal = self.locks.files.get_mut_untracked(&asked)?.refusal.take()?;
         self.forget_idle_lock(asked);
         Some(refusal)
     }
@@ -272,6 +278,7 @@ impl Drive {
         if mode == LockMode::Exclusive {
             self.take_back_sharing(now, file);
         }
+        self.await_first_renewal(file)?;
         self.take_back_unlock(now, file, mode);
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
@@ -415,7 +422,7 @@ impl Drive {
     pub fn unlock_for_now(&mut self, now: Now, node: NodeId) {
         self.locks.owed.remove(node);
         self.locks.exclusive.remove(&node);
-        let lock = self.locks.nodes.get(&node).and_then(|file| self.locks.files.get(file));
+        let lock = self.locks.holders.last_of(node).and_then(|file| self.locks.files.get(&file));
         let may_linger = lock.is_some_and(|lock| {
             (lock.held, lock.asking) == (Some(LockMode::Shared), None)
                 && now.steady < lock.granted_at + MAX_LINGERING_AGE
@@ -451,8 +458,8 @@ impl Drive {
             self.send_mark(now, id);
         }
         let files = self.locks.files_of(node);
-        self.locks.nodes.remove(&node);
-        self.locks.left.retain(|it| it.0 != node);
+        files.iter().for_each(|file| self.locks.holders.unbind(node, *file));
+        self.locks.inheritance.lapsed.remove(&node);
         self.locks.office.inherited.remove(&node);
         self.locks.exclusive.remove(&node);
         for file in files {
@@ -469,21 +476,20 @@ impl Drive {
         let (held, asking) = (lock.held.take(), lock.asking.take());
         let is_sqlites = lock.is_sqlites;
         lock.refusal = None;
-        if held.is_some() || asking.is_some() {
+        let is_presumed = std::mem::take(&mut lock.is_presumed);
+        if held.is_some() || asking.is_some() || is_presumed {
             self.confirm_removal(file);
             // The next holder must find everything that was saved under the lock.
             let folder = self.place_of_lock(file).map(|it| it.folder);
-            let drains = folder.filter(|_| held == Some(LockMode::Exclusive));
+            let drains = folder.filter(|_| held == Some(LockMode::Exclusive) || is_presumed);
             match drains {
                 // A colleague's query would fail, where another program's lock would wait.
                 Some(folder) if is_sqlites => self.drain_folder(now, folder),
                 Some(folder) => self.drain_for_release(now, folder),
                 None => {}
             }
-            let id = self.queue_request(now, file, Change::Unlock { file }, drains);
-            let lock = self.locks.files.entry(file).or_default();
             // An answer that is still to come may change what the hub has.
-            (lock.unlocking, lock.given_up) = (Some(id), held.filter(|_| asking.is_none()));
+            self.queue_release(now, file, drains).given_up = held.filter(|_| asking.is_none());
         }
         self.forget_idle_lock(file);
     }
@@ -516,17 +522,38 @@ impl Drive {
         change: Change,
         drains: Option<FileId>,
     ) -> OpId {
-        let mut op = self.new_op(now, file, Action::Request(change));
-        op.drains = drains;
-        op.ancestors = drains.map(|folder| self.lineage(folder)).unwrap_or_default();
+        let op = self.new_request(now, file, change, drains);
         let id = op.id;
         self.queue.push(op);
         id
     }
 
+    fn new_request(
+        &mut self,
+        now: Now,
+        file: FileId,
+        change: Change,
+        drains: Option<FileId>,
+    ) -> Op {
+        let ancestors = drains.map(|folder| self.lineage(folder)).unwrap_or_default();
+        Op { drains, ancestors, ..self.new_op(now, file, Action::Request(change)) }
+    }
+
+    fn queue_release(&mut self, now: Now, file: FileId, drains: Option<FileId>) -> &mut Lock {
+        let op = self.new_request(now, file, Change::Unlock { file }, drains);
+        let id = self.id_of_release(file).unwrap_or(op.id);
+        self.queue.push(Op { id, ..op });
+        let lock = self.locks.files.entry(file).or_default();
+        lock.unlocking = Some(id);
+        lock
+    }
+
     pub(crate) fn renew_locks(&mut self, now: Now) {
-        let leased =
-            self.locks.files.iter().filter(|(_, it)| it.held.is_some() || it.unlocking.is_some());
+        let leased = self
+            .locks
+            .files
+            .iter()
+            .filter(|(_, it)| it.held.is_some() || it.unlocking.is_some() || it.is_presumed);
         let leased: Vec<_> = leased.map(|(file, _)| *file).collect();
         self.locks.next_renewal = (!leased.is_empty()).then(|| now.steady + RENEWAL_INTERVAL);
         if self.online && self.locks.renewal.and_then(|(id, _)| self.queue.turn_of(id)).is_none() {
@@ -536,7 +563,8 @@ impl Drive {
                 let id = self.queue_request(now, nobody, renewal, None);
                 self.locks.renewal = Some((id, now.steady));
                 for file in files {
-                    self.locks.files.entry(*file).or_default().renewed_by = Some(id);
+                    let lock = self.locks.files.get_mut_untracked(file).expect("it is leased");
+                    lock.renewed_by = Some(id);
                 }
             }
         }
@@ -554,12 +582,17 @@ impl Drive {
             Some(Outcome::Decided { verdict, .. }) => Some(verdict),
             _ => None,
         };
-        if let Some(Verdict::Renewed { lost }) = verdict {
-            if let Some((_, made)) = self.locks.renewal.filter(|(last, _)| *last == id) {
-                let renewed = self.locks.files.values_mut().filter(|it| it.renewed_by == Some(id));
-                renewed.for_each(|lock| lock.sure_until = made + LOCK_LEASE);
+        if let (Some(Verdict::Renewed { lost }), Change::RenewLocks { files }) = (verdict, change) {
+            lost.iter().for_each(|file| self.lose_lock(now, *file, id));
+            // Those that are renewed together are made at one moment.
+            let made = self.locks.renewal.map(|(_, made)| made).unwrap_or_default();
+            for file in files {
+                let lock = self.locks.files.get_mut_untracked(file);
+                if let Some(lock) = lock.filter(|it| it.renewed_by == Some(id)) {
+                    (lock.sure_until, lock.is_inherited) = (made + LOCK_LEASE, false);
+                }
             }
-            return lost.iter().for_each(|file| self.lose_lock(now, *file, id));
+            return;
         }
         let (Change::Lock { file, .. } | Change::Unlock { file }) = change else { return };
         // A program that locked it offline has had it for longer than the hub knows.
@@ -567,6 +600,9 @@ impl Drive {
         let since = taken.min().copied().unwrap_or(self.queue.next_turn);
         let Some(lock) = self.locks.files.get_mut(file) else { return };
         lock.unlocking.take_if(|unlocking| *unlocking == id);
+        if let (Some(Verdict::Done), Change::Lock { .. }) = (verdict, change) {
+            (lock.granted_to, lock.is_inherited) = (None, false);
+        }
         if let (Some(_), Change::Lock { mode, .. }) = (lock.asking.take_if(|it| *it == id), change)
         {
             match verdict {
@@ -588,7 +624,7 @@ impl Drive {
                     }
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
                     (lock.granted_at, lock.sure_until) = (now.steady, lock.asked_at + LOCK_LEASE);
-                    lock.refusal = None;
+                    (lock.refusal, lock.is_presumed) = (None, false);
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {
@@ -607,8 +643,11 @@ impl Drive {
         let lock = self.locks.files.get_mut(&file).filter(|it| it.renewed_by == Some(renewal));
         let Some(lock) = lock else { return };
         lock.given_up = None;
+        let was_held = lock.held.take().is_some() | std::mem::take(&mut lock.is_presumed);
         // A name's holder is still owed its lock, so that is asked for again anyway.
-        if lock.held.take().is_some() && lock.name.is_none() {
+        if was_held && lock.name.is_none() {
+            let lapsed = self.locks.holders.of(file).filter(|_| lock.is_inherited);
+            self.locks.inheritance.lapsed.extend(lapsed);
             // A colleague may have had a turn meanwhile, so nobody is taking one under it now.
             for node in Vec::from_iter(self.locks.holders(file)) {
                 if !self.locks.lingering.contains_key(&node) {
@@ -624,14 +663,19 @@ impl Drive {
 
     fn forget_idle_lock(&mut self, file: FileId) {
         let is_idle = |lock: &Lock| {
-            let Lock { held, asking, refusal, unlocking, .. } = lock;
-            held.is_none() && asking.is_none() && refusal.is_none() && unlocking.is_none()
+            let Lock { held, asking, refusal, unlocking, is_presumed, .. } = lock;
+            held.is_none()
+                && asking.is_none()
+                && refusal.is_none()
+                && unlocking.is_none()
+                && !is_presumed
         };
         if self.locks.files.get(&file).is_some_and(is_idle) {
             self.locks.files.remove(&file);
             self.queue.locked_since.remove(&file);
-            self.locks.nodes.retain(|_, locked| *locked != file);
-            self.locks.left.retain(|it| it.1 != file);
+            for node in Vec::from_iter(self.locks.holders(file)) {
+                self.locks.holders.unbind(node, file);
+            }
         }
     }
 }

@@ -3,7 +3,6 @@
 //! The runtime says when to make one, and which run each snapshot is in. A checkpoint is a save that
 //! leaves its writers' changes unsaved.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_format::FileRef;
@@ -13,6 +12,7 @@ use rushes_programs::{Occasion, Part};
 use serde_bytes::Bytes;
 
 use crate::state::queue::Action;
+use crate::state::tracked::Tracked;
 use crate::{Content, DraftId, Drive, Growing, NodeId, Now, SnapshotTicket, Stop, Task};
 
 /// A folder that has this extended attribute is live, with all below it.
@@ -21,13 +21,13 @@ pub const LIVE_XATTR: &str = "user.rushes.live";
 /// How often the hub is asked where a recording has gone, while its follower waits for more.
 const SEEK_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) type Followed = BTreeMap<Growing, FollowedRun>;
+pub(crate) type Followed = Tracked<Growing, FollowedRun>;
 
 #[derive(Default)]
 pub(crate) struct FollowedRun {
-    followers: usize,
+    pub(super) followers: usize,
     /// Its longest version, and the file of that. A rename can go on as a copy, with another id.
-    newest: Option<(FileRef, FileId)>,
+    pub(super) newest: Option<(FileRef, FileId)>,
     sought_at: Option<Duration>,
 }
 
@@ -161,7 +161,7 @@ impl Drive {
         self.revisit(now, if file == growing.file { node } else { self.nodes.node(file) })?;
         if self.online
             && self.mirror.entry(file).is_none()
-            && let Some(run) = self.followed.get_mut(&growing)
+            && let Some(run) = self.followed.get_mut_untracked(&growing)
             && run.sought_at.is_none_or(|it| it + SEEK_INTERVAL <= now.steady)
         {
             run.sought_at = Some(now.steady);
@@ -188,12 +188,12 @@ impl Drive {
         for end in entry.run_ends() {
             // Only its recorder can carry a run on in another file.
             let is_recorders = entry.made_by.incarnation == end.run.recording.incarnation;
-            for (of, FollowedRun { newest, .. }) in &mut self.followed {
-                if (of.run == end.run && (of.file == file || is_recorders))
+            let behind = self.followed.iter().filter(|(of, FollowedRun { newest, .. })| {
+                (of.run == end.run && (of.file == file || is_recorders))
                     && newest.is_none_or(|it| it.0.size <= end.content.size)
-                {
-                    *newest = Some((end.content, file));
-                }
+            });
+            for of in Vec::from_iter(behind.map(|it| *it.0)) {
+                self.followed.entry(of).or_default().newest = Some((end.content, file));
             }
         }
     }

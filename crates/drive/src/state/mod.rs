@@ -8,6 +8,7 @@ pub(crate) mod queue;
 pub(crate) mod read_only;
 pub(crate) mod reservations;
 pub(crate) mod sweeps;
+pub(crate) mod tracked;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

@@ -2,13 +2,14 @@
 //!
 //! A file's node is normally its id. But when a program renames a temporary file over its target,
 //! POSIX says that the temporary file's inode now has the name, while the hub must see a new
-//! version of the target. Those exceptions are kept here, until the process ends.
+//! version of the target. Those exceptions are kept here, and handed to the next process.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_ledger::FileId;
 
-use crate::NodeId;
+use super::tracked::Tracked;
+use crate::{HandoverEntry, NodeId};
 
 /// Spare nodes count up from here, where only one file in 2^64 has its id.
 const FIRST_SPARE: u128 = u128::MAX << 64;
@@ -16,7 +17,7 @@ const FIRST_SPARE: u128 = u128::MAX << 64;
 #[derive(Default)]
 pub(crate) struct Nodes {
     file_of: BTreeMap<NodeId, FileId>,
-    node_of: BTreeMap<FileId, NodeId>,
+    node_of: Tracked<FileId, NodeId>,
     /// Nodes that stand in for a file's own while another file has that. A replaced temporary file
     /// needs one, because a colleague's edit can bring it back.
     spares: BTreeSet<NodeId>,
@@ -26,6 +27,8 @@ pub(crate) struct Nodes {
     /// The nodes of those that merged into each. The last had its name here, and goes on showing it,
     /// since programs stand in that one and watch it.
     adopted: BTreeMap<FileId, Vec<NodeId>>,
+    /// The changes of `merged` that have not been taken.
+    merges: Vec<(FileId, Option<FileId>)>,
 }
 
 impl Nodes {
@@ -70,6 +73,7 @@ impl Nodes {
         self.unmerge(into);
         self.unmerge(from);
         self.merged.insert(from, into);
+        self.merges.push((from, Some(into)));
         let nodes = Vec::from_iter(self.all_of(from));
         self.adopted.remove(&from);
         self.adopted.entry(into).or_default().extend(nodes);
@@ -79,6 +83,7 @@ impl Nodes {
     pub fn unmerge(&mut self, folder: FileId) {
         let former = self.merged_into(folder);
         if self.merged.remove(&folder).is_some() {
+            self.merges.push((folder, None));
             for node in self.adopted.remove(&former).into_iter().flatten() {
                 if node != folder.into() {
                     self.adopted.entry(self.merged_into(node.into())).or_default().push(node);
@@ -98,6 +103,28 @@ impl Nodes {
             self.settle(file);
             self.settle(FileId::from(released));
         }
+    }
+
+    pub fn take_changes(&mut self, entries: &mut Vec<HandoverEntry>) {
+        // The others follow from those two, and from the nodes that the kernel holds.
+        let Self { node_of, merges, file_of: _, spares: _, spares_made: _, merged: _, adopted: _ } =
+            self;
+        let bound = node_of.take_changed().into_iter();
+        entries.extend(bound.map(|it| HandoverEntry::Bound(it, node_of.get(&it).copied())));
+        entries.extend(merges.drain(..).map(|(from, into)| HandoverEntry::Merged(from, into)));
+    }
+
+    /// Counts the node's binding as changed, if it has one.
+    pub fn touch(&mut self, node: NodeId) {
+        self.file_of.get(&node).inspect(|file| _ = self.node_of.get_mut(file));
+    }
+
+    pub fn touch_all(&mut self) {
+        self.node_of.touch_all();
+        let adopted = self.adopted.iter();
+        let merges =
+            adopted.flat_map(|(into, all)| all.iter().map(|it| ((*it).into(), Some(*into))));
+        self.merges.extend(merges);
     }
 
     fn unbind(&mut self, file: FileId) -> Option<NodeId> {

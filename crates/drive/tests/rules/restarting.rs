@@ -1,5 +1,6 @@
 //! Saves that a crash or a killed program interrupts between their steps.
 
+mod handover;
 mod lone_writer;
 
 use std::time::Duration;

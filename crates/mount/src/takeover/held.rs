@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsString;
 use std::time::{Duration, SystemTime};
 
-use rushes_drive::{Caller, NodeId, ProcessId};
+use rushes_drive::{Caller, Handover, HandoverEntry, NodeId, ProcessId};
 use rushes_format::FileRef;
 use rushes_ledger::{FileId, Name, NameKey, OpId, Run};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,10 @@ pub(crate) enum Entry {
     Drained(Vec<Carried>),
     /// A successor has begun to take those drafts up, so no other may.
     Claimed,
+    // Release 1 has none from here on.
+    /// The version that an inode shows, unless it is a draft's or is set aside.
+    Shows(u64, Option<OpId>),
+    Drive(HandoverEntry),
 }
 
 /// What was settled when the drive was mounted.
@@ -54,6 +58,9 @@ pub(crate) struct Terms {
     pub offered: u64,
     /// How many processes have served it before.
     pub generation: u64,
+    /// The record says which of the hub's files each node is, and which leases are held. Release 1's does not.
+    #[serde(default)]
+    pub has_handover: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +100,7 @@ pub(crate) struct KnownInode {
     /// The latest is last.
     pub names: Vec<(NodeId, Name)>,
     pub is_unlinked: bool,
+    pub version: Option<OpId>,
 }
 
 /// All that the kernel may hold of a mount.
@@ -107,6 +115,7 @@ pub(crate) struct Held {
     pub helpers: Vec<ProcessId>,
     pub is_drained: bool,
     pub carried: Vec<Carried>,
+    pub drive: Handover,
 }
 
 impl OpenVersion {
@@ -128,7 +137,14 @@ impl Held {
             Entry::Counted(number, _, _, 0) => _ = self.inodes.remove(&number),
             Entry::Counted(number, node, is_folder, lookups) => {
                 let names = Vec::new();
-                let new = KnownInode { node, is_folder, lookups, names, is_unlinked: false };
+                let new = KnownInode {
+                    node,
+                    is_folder,
+                    lookups,
+                    names,
+                    is_unlinked: false,
+                    version: None,
+                };
                 self.inodes.entry(number).or_insert(new).lookups = lookups;
             }
             Entry::Named(number, folder, name) => {
@@ -166,7 +182,17 @@ impl Held {
             Entry::Helper(process) => self.helpers.push(process),
             Entry::Drained(carried) => (self.is_drained, self.carried) = (true, carried),
             Entry::Claimed => self.carried.clear(),
+            Entry::Shows(number, version) => {
+                self.inodes.entry(number).and_modify(|it| it.version = version);
+            }
+            Entry::Drive(entry) => self.drive.apply(entry),
         }
+    }
+
+    /// Forgets what the drive has said of nodes that the kernel does not hold.
+    pub fn prune(&mut self) {
+        let open = self.handles.values().map(|it| it.node);
+        self.drive.keep_only(&self.inodes.values().map(|it| it.node).chain(open).collect());
     }
 
     fn change_locks(&mut self, node: NodeId, change: impl FnOnce(&mut LockTable)) {
@@ -183,6 +209,7 @@ impl Held {
             [Entry::Counted(number, inode.node, inode.is_folder, inode.lookups)]
                 .into_iter()
                 .chain(names)
+                .chain(inode.version.map(|it| Entry::Shows(number, Some(it))))
                 .chain(inode.is_unlinked.then_some(Entry::Unlinked(number)))
         });
         let locks = (self.locks.iter())
@@ -196,6 +223,7 @@ impl Held {
             .chain(locks)
             .chain(self.unfinished.iter().map(|node| Entry::Unfinished(*node, true)))
             .chain(self.helpers.iter().copied().map(Entry::Helper))
+            .chain(self.drive.entries().map(Entry::Drive))
             .chain(self.is_drained.then(|| Entry::Drained(self.carried.clone())))
     }
 }

@@ -184,7 +184,10 @@ fn fold(mut file: &File, len: u64) -> io::Result<Held> {
         });
         match whole {
             Ok(()) => held.apply(codec::decode(&bytes).map_err(io::Error::other)?),
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(held),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                held.prune();
+                return Ok(held);
+            }
             Err(error) => return Err(error),
         }
     }

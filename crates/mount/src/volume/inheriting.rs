@@ -3,24 +3,29 @@
 //! A handle that read a version goes on reading it. Any other is *lost*: it can still hold and take locks,
 //! as `flock 9` with `9>>lock` must, and everything else gives EIO.
 
+mod released;
+
 use std::collections::{HashMap, HashSet};
+use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
-use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Stat, Watch};
+use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Saved, Stat, Watch};
+use rushes_launcher::Link;
 use rushes_ledger::Name;
 use rushes_programs::spot_of;
 use rushes_staging::Snapshot;
+use tokio::sync::oneshot;
 
 use super::listing::Cursor;
 use super::loading::Load;
 use super::{Handle, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, found};
-use crate::inodes::{Attempt, Intent, Shows};
-use crate::lock_table::LockTable;
+use crate::inodes::{Attempt, Intent, Shows, Wanted};
 use crate::process::{Sender, has_ended, process_of};
 use crate::read_mode::DirectReads;
 use crate::sqlite;
@@ -87,26 +92,25 @@ impl Volume {
     }
 
     /// Call it before any request is read. It leaves in `held` what this process will go on from.
-    pub fn inherit(&self, held: &mut Held, generation: u64) {
+    pub fn inherit(&self, held: &mut Held, generation: u64, has_handover: bool) {
         let first_handle = generation * HANDLES_PER_GENERATION;
         self.next_handle.store(first_handle, Ordering::Relaxed);
         self.locked(|locked| {
-            let stats = find_open_files(locked, held);
+            if !has_handover {
+                released::bind_nodes(locked.drive, held);
+            }
             locked.inodes.inherit(held);
             let carried = self.take_up(locked, held);
             for inode in held.inodes.values().filter(|it| it.is_folder) {
-                if let Some(stat) = locked.drive.inherited(inode.node, None).filter(Stat::is_folder)
-                {
+                if let Some(stat) = locked.drive.inherited(inode.node).filter(Stat::is_folder) {
                     let attributes = self.describe(locked, &stat, Shows::Folder);
                     locked.inodes.wake_folder(inode.node, attributes);
                 }
             }
             end_connections_to_databases(locked, held);
-            for (&number, open) in held.handles.iter_mut().filter(|it| !carried.contains(it.0)) {
-                let handle = self.inherit_handle(locked, number, open, stats.get(&open.node));
-                self.handles.write().insert(handle.number, handle.into());
-                held.unfinished.extend(std::mem::take(&mut open.is_writer).then_some(open.node));
-            }
+            self.inherit_handles(locked, held, &carried);
+            locked.drive.forget_unfollowed_runs();
+            self.inherit_locks(locked, held, has_handover);
         });
         let cursors = held.listings.iter().map(|(at, page)| (FileHandle(*at), Cursor::after(page)));
         self.cursors.lock().extend(cursors);
@@ -125,25 +129,81 @@ impl Volume {
     }
 
     /// Follows [`Self::inherit`], once changes are being recorded.
-    pub fn resume(self: &Arc<Self>, held: &Held) {
+    pub fn resume(self: &Arc<Self>, held: &Held, had_handover: bool) {
         for (number, open) in &held.handles {
             open.version.iter().for_each(|it| self.resume_reading(FileHandle(*number), it));
         }
-        held.locks.iter().for_each(|(node, table)| self.inherit_locks(*node, table));
-        self.expire_inherited(held);
+        self.confirm_inherited_locks(held);
+        let names_dropped = self.expire_inherited(held);
+        if !had_handover {
+            self.guess_versions(held, names_dropped);
+        }
+    }
+
+    /// From now on the launcher keeps the connection, and all that the drive hands over.
+    pub fn begin_record(
+        &self,
+        link: Arc<Link>,
+        device: OwnedFd,
+        held: &mut Held,
+    ) -> io::Result<()> {
+        let record = self.record.clone();
+        self.workstation.with_drive(|drive, _| {
+            held.drive = drive.handover();
+            held.prune();
+            record.begin(link, device, held)?;
+            drive.hand_over_through(Box::new(move |entries| {
+                entries.into_iter().for_each(|it| record.add_later(|| Entry::Drive(it)));
+                record.write();
+            }));
+            Ok(())
+        })
+    }
+
+    fn inherit_handles(&self, locked: &mut Locked, held: &mut Held, carried: &HashSet<u64>) {
+        let mut bodies = HashMap::new();
+        // Such an inode has pages, a size or a backing that only its own handles can rely on.
+        let mut apart = HashSet::new();
+        for (number, open) in held.handles.iter_mut().filter(|it| !carried.contains(it.0)) {
+            let stat = locked.drive.inherited(open.node);
+            let saved = stat.as_ref().and_then(|it| it.saved.as_ref());
+            let bytes = open.version.as_ref().and_then(|it| self.bytes_of_inherited(it, saved));
+            open.version.take_if(|_| bytes.is_none());
+            let is_current = |(it, saved): (&OpenVersion, &Saved)| {
+                it.growing.is_none()
+                    && saved.version == it.id
+                    && it.stored.is_none_or(|file| saved.content == Content::Blocks(file))
+            };
+            if open.backing.is_some() || !open.version.as_ref().zip(saved).is_some_and(is_current) {
+                apart.insert(open.inode);
+            }
+            bodies.insert(*number, Body::Version(bytes.unwrap_or_default()));
+        }
+        for (number, open) in &mut held.handles {
+            let Some(body) = bodies.remove(number) else { continue };
+            let is_plain = !apart.contains(&open.inode);
+            let inode = held.inodes.get_mut(&open.inode);
+            let is_unlinked = inode.as_ref().is_some_and(|it| it.is_unlinked);
+            if let Some(inode) = inode {
+                inode.version = open.version.as_ref().filter(|_| is_plain).map(|it| it.id);
+            }
+            let handle = self.inherit_handle(locked, (*number, open), body, is_plain);
+            if let Ok(inode) = locked.inodes.get(handle.inode) {
+                inode.is_unlinked = is_unlinked;
+            }
+            self.handles.write().insert(handle.number, handle.into());
+            held.unfinished.extend(std::mem::take(&mut open.is_writer).then_some(open.node));
+        }
     }
 
     fn inherit_handle(
         &self,
         locked: &mut Locked,
-        number: u64,
-        open: &mut OpenFile,
-        stat: Option<&Stat>,
+        (number, open): (u64, &OpenFile),
+        body: Body,
+        is_plain: bool,
     ) -> Handle {
         let (inode, node) = (INodeNo(open.inode), open.node);
-        let bytes = open.version.as_ref().and_then(|it| self.bytes_of_inherited(it, stat));
-        open.version.take_if(|_| bytes.is_none());
-        let body = Body::Version(bytes.unwrap_or_default());
         let handle = Handle::new(FileHandle(number), inode, node, open.opener, body.clone());
         locked.drive.keep_file(node, true);
         let Some(version) = &open.version else {
@@ -163,23 +223,26 @@ impl Volume {
             perm: version.mode,
             ..self.owner.root_attributes()
         };
-        locked.inodes.wake_file(inode, node, Shows::Version(version.id), attributes);
+        locked.inodes.wake_open_file(inode, (node, version.id), attributes, is_plain);
         locked.inodes.opened(inode, &body);
         let growing = version.growing.map(|(file, run)| Growing { file, run });
         if let Ok(inode) = locked.inodes.get(inode) {
             inode.attributes.size = inode.attributes.size.max(version.size);
-            (inode.is_unlinked, inode.growing) = (stat.is_none(), growing);
+            inode.growing = growing;
         }
+        growing.zip(version.stored).inspect(|(run, it)| locked.drive.note_followed_to(*run, *it));
         growing.inspect(|it| locked.drive.follow(*handle.growing.get_or_init(|| *it), true));
         if version.is_direct {
             handle.direct_reads.get_or_init(|| DirectReads::by(&version.by.program));
+        } else {
+            locked.inodes.claim_page_cache(inode, open.opener.pid);
         }
         Handle { is_sambas: version.by.process.is_client(), ..handle }
     }
 
-    fn bytes_of_inherited(&self, version: &OpenVersion, stat: Option<&Stat>) -> Option<Snapshot> {
+    fn bytes_of_inherited(&self, version: &OpenVersion, saved: Option<&Saved>) -> Option<Snapshot> {
         // Staged bytes go by numbers that are used again, so only the drive can say which are meant.
-        let current = stat.and_then(|it| it.saved.as_ref()).filter(|it| it.version == version.id);
+        let current = saved.filter(|it| it.version == version.id);
         let content = match version.stored {
             Some(file) => &Content::Blocks(file),
             None if version.size == 0 => &Content::Empty,
@@ -212,8 +275,9 @@ impl Volume {
         });
     }
 
-    /// Changes may have been missed, and none will be told of from now on.
-    fn expire_inherited(&self, held: &Held) {
+    /// Changes may have been missed, and none will be told of from now on. What it returns ends once the
+    /// idle files' names are dropped.
+    fn expire_inherited(&self, held: &Held) -> oneshot::Receiver<()> {
         let (kernel, mut to_drop) = (self.kernel(), Vec::new());
         let open = HashSet::<u64>::from_iter(held.handles.values().map(|it| it.inode));
         let folders = held.inodes.iter().filter(|(_, it)| it.is_folder && !it.is_unlinked);
@@ -234,8 +298,17 @@ impl Volume {
         // Dropping a name frees its inode's number, but takes an open file's path away.
         to_drop.retain(|it| !in_use.contains(it));
         in_use.into_iter().for_each(|(folder, name)| kernel.expire_name_soon(folder, name));
-        let mut to_drop = Some(to_drop);
-        kernel.thin(move || to_drop.take());
+        let (mut to_drop, inodes, (done, is_done)) =
+            (Some(to_drop), self.inodes.clone(), oneshot::channel());
+        let mut done = Some(done);
+        kernel.thin(move || {
+            to_drop.take().or_else(|| {
+                inodes.lock().note_names_dropped();
+                done.take();
+                None
+            })
+        });
+        is_done
     }
 
     pub fn is_inherited(&self, handle: FileHandle) -> bool {
@@ -323,29 +396,56 @@ impl Volume {
         }
     }
 
-    /// Makes `call` again if it failed only for want of a dormant folder, and that can be found.
-    pub(super) fn with_folders<T>(
+    /// For a request that uses its inode before it asks the drive.
+    pub(super) async fn wake(&self, number: INodeNo) {
+        if self.past.get().is_some() && self.inodes.lock().is_dormant(number) {
+            self.ask(|locked| Ok(locked.inodes.node(number)?)).await.ok();
+        }
+    }
+
+    /// Makes `call` again if it failed only for want of a dormant inode, and that can be woken.
+    pub(super) fn waking<T>(
         &self,
         locked: &mut Locked,
         call: &mut impl FnMut(&mut Locked) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         loop {
             let result = call(locked);
-            let way = match result {
-                Err(Failure::Errno(Errno::ESTALE)) => locked.inodes.take_way_to_wanted(),
-                _ => Vec::new(),
-            };
-            if way.is_empty() {
-                return result;
-            }
-            for (node, folder, name) in way {
-                let stat = found(locked.drive.lookup(locked.now, folder, &name))?;
-                let stat =
-                    stat.filter(|it| it.node == node && it.is_folder()).ok_or(Errno::ESTALE)?;
-                let attributes = self.describe(locked, &stat, Shows::Folder);
-                locked.inodes.wake_folder(node, attributes);
+            let is_stale = matches!(result, Err(Failure::Errno(Errno::ESTALE)));
+            match is_stale.then(|| locked.inodes.take_wanted()).flatten() {
+                None => return result,
+                Some(Wanted::Folder(way)) => {
+                    way.into_iter().try_for_each(|it| self.wake_folder(locked, it))?
+                }
+                Some(Wanted::File { node, version, at }) => {
+                    let shows = Shows::Version(version);
+                    let stat = found(locked.drive.stat(locked.now, node))?.filter(|stat| {
+                        Shows::last_save(stat) == Some(shows)
+                            && at.is_none_or(|it| (it.0, &it.1) == (stat.parent, &stat.name))
+                    });
+                    let stat = stat.ok_or(Errno::ESTALE)?;
+                    // As a lookup would, which the kernel has not made.
+                    let entry = self.enter(locked, stat.parent, &stat.name, &stat, shows);
+                    locked.inodes.forget(entry.attributes.ino, 1);
+                }
             }
         }
+    }
+
+    fn wake_folder(
+        &self,
+        locked: &mut Locked,
+        (node, parent, name): (NodeId, NodeId, Name),
+    ) -> Result<(), Failure> {
+        let stat = found(locked.drive.lookup(locked.now, parent, &name))?;
+        let stat = stat.filter(|it| it.node == node).or_else(|| {
+            locked.drive.seek_inherited_folder(node, parent);
+            locked.drive.inherited(node)
+        });
+        let stat = stat.filter(Stat::is_folder).ok_or(Errno::ESTALE)?;
+        let attributes = self.describe(locked, &stat, Shows::Folder);
+        locked.inodes.wake_folder(node, attributes);
+        Ok(())
     }
 }
 
@@ -363,62 +463,11 @@ impl Handle {
     }
 }
 
-/// Gives each open file the node that it has in this process, and returns those that still have a name.
-///
-/// A save by renaming gives a file another node only for as long as a process lasts.
-fn find_open_files(locked: &mut Locked, held: &mut Held) -> HashMap<NodeId, Stat> {
-    let mut nodes = HashMap::<_, _>::from_iter(held.carried.iter().map(|it| (it.node, it.node)));
-    let mut stats = HashMap::new();
-    for open in held.handles.values() {
-        let inode = held.inodes.get(&open.inode).filter(|it| !it.is_unlinked);
-        let place: Option<&(NodeId, Name)> = inode.and_then(|it| it.names.last());
-        let stat = inode.and_then(|_| locked.drive.inherited(open.node, place));
-        // A lock guards whatever has the name. To a reader, another file there is no concern.
-        let is_same = |stat: &Stat| {
-            stat.node == open.node
-                || open.is_writer
-                || held.locks.contains_key(&open.node)
-                || Shows::last_save(stat) == open.version.as_ref().map(|it| Shows::Version(it.id))
-        };
-        match stat.filter(|it| !it.is_folder() && is_same(it)) {
-            Some(stat) => {
-                nodes.insert(open.node, stat.node);
-                stats.insert(stat.node, stat);
-            }
-            None => _ = nodes.entry(open.node).or_insert_with(|| nameless(open.node)),
-        }
-    }
-    // If a locked file cannot be found, a colleague may be given its lock.
-    held.handles.retain(|number, open| {
-        let mut locks = held.locks.get(&open.node).into_iter().flat_map(LockTable::all);
-        let is_lost = !stats.contains_key(&nodes[&open.node])
-            && held.inodes.get(&open.inode).is_none_or(|it| !it.is_unlinked)
-            && locks.any(|it| it.handle == *number);
-        !is_lost
-    });
-    for open in held.handles.values_mut() {
-        open.node = nodes[&open.node];
-        held.inodes.entry(open.inode).and_modify(|it| it.node = open.node);
-    }
-    for (node, table) in std::mem::take(&mut held.locks) {
-        for lock in table.all().iter().filter(|it| held.handles.contains_key(&it.handle)) {
-            held.locks.entry(nodes.get(&node).copied().unwrap_or(node)).or_default().grant(*lock);
-        }
-    }
-    stats
-}
-
-/// One that no file has, since its own may show another file in this process.
-fn nameless(node: NodeId) -> NodeId {
-    let digest = blake3::hash(&node.0.to_be_bytes());
-    NodeId(u128::from_be_bytes(*digest.as_bytes().first_chunk().expect("it has 32 bytes")))
-}
-
 /// A connection's journal and shared memory have gone, so its locks would only keep the next one out.
 fn end_connections_to_databases(locked: &mut Locked, held: &mut Held) {
     let mut ended = HashSet::new();
     for (node, table) in &held.locks {
-        let name = locked.drive.inherited(*node, None).map(|it| it.name);
+        let name = locked.drive.inherited(*node).map(|it| it.name);
         let is_index = name.is_some_and(|it| it.as_bytes().ends_with(b"-shm"));
         let own = table.all().iter().filter(|it| is_index || it.is_within(sqlite::LOCK_BYTES));
         ended.extend(own.map(|it| it.handle));

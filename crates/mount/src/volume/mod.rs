@@ -259,6 +259,7 @@ impl Volume {
             let inodes = &mut self.inodes.lock();
             inodes.begin_batch();
             let result = call(&mut Locked { drive, inodes, now });
+            inodes.take_newly_held().for_each(|node| drive.note_held(node));
             inodes.end_batch();
             result
         })
@@ -280,7 +281,7 @@ impl Volume {
         // Before the call too, since a failure after it would strand what the call has opened.
         self.workstation.showable().await.map_err(disk_errno)?;
         let result = loop {
-            match self.locked(|locked| self.with_folders(locked, &mut call)) {
+            match self.locked(|locked| self.waking(locked, &mut call)) {
                 Ok(value) => break Ok(value),
                 Err(Failure::Errno(errno)) => break Err(errno),
                 Err(Failure::Need(need)) => tokio::select! {

@@ -29,6 +29,7 @@ impl Volume {
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
         self.await_news(sender).await?;
+        self.wake(number).await;
         self.await_turn(sender, number).await?;
         let only_reads = flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY;
         self.inodes.lock().note_open(sender.thread, (!only_reads).then_some(flags));
@@ -401,6 +402,7 @@ impl Volume {
         let handle = Handle::new(number, inode, node, caller.process, body);
         let handle = Handle { is_sambas: caller.program == SAMBA, writer, ..handle };
         if handle.writer.is_some() {
+            locked.inodes.record_shown(inode);
             locked.inodes.record(|| Entry::Opened(number.0, handle.to_record().into()));
         }
         self.handles.write().insert(number, handle.into());

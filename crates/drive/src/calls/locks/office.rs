@@ -31,7 +31,7 @@ pub(super) struct Office {
     colleagues: BTreeMap<MachineId, (String, User)>,
     attempts: Attempts,
     drift: Drift,
-    /// Programs locked these exclusively under the last process, and the mount has yet to lock them again.
+    /// Programs locked these exclusively under the last process, and colleagues have yet to be asked about them.
     pub(super) inherited: BTreeSet<NodeId>,
     /// The operations before this were queued while the hub was thought to be there.
     lost_hub_at: Turn,
@@ -101,14 +101,8 @@ impl Drive {
         self.locks.office.attempts.handle_answer(now.steady, asked, answer);
     }
 
-    /// A program has kept an exclusive lock from the last process. Colleagues are refused it from now on,
-    /// until [`Self::lock_for`] or [`Self::unlock`] has settled whose it is.
-    pub fn inherit_lock(&mut self, node: NodeId) {
-        self.locks.office.inherited.insert(node);
-    }
-
     fn exclusively_locked(&self) -> impl Iterator<Item = Shown> {
-        let nodes = self.locks.exclusive.keys().chain(&self.locks.office.inherited);
+        let nodes = self.locks.exclusive.keys();
         nodes.filter_map(|node| self.shown_as(*node)).filter(|it| !it.is_local)
     }
 
@@ -135,6 +129,13 @@ impl Drive {
             self.locks.office.attempts.handle_online();
         }
         self.end_drift_if_sent(false);
+    }
+
+    /// It has inherited locks that the hub may lack, perhaps after it had come back.
+    pub(super) fn resume_drift(&mut self) {
+        if self.locks.office.drift == Drift::Over {
+            self.locks.office.drift = Drift::Returning;
+        }
     }
 
     /// Finding what waits behind a hold can take a pass over the queue.
@@ -246,8 +247,8 @@ impl Drive {
 
     fn question_about(&self, now: Now, place: &Place, lock: &Wanted) -> LockQuestion {
         let Wanted { file, making, may_share, .. } = *lock;
-        let mut inherited = self.locks.office.inherited.iter().filter_map(|it| self.shown_as(*it));
-        let is_inherited = inherited.any(|it| Some(it.file) == file);
+        let shown = file.and_then(|_| self.shown_at(&place.spot()));
+        let is_inherited = shown.is_some_and(|it| self.locks.office.inherited.contains(&it.node));
         let step = |folder| Some((folder, self.place_of(folder)?.key()));
         let guarded = self.guarded_by(place, file.is_some());
         LockQuestion {

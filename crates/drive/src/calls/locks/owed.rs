@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use rushes_ledger::{FileId, LockMode, OpId};
 
+pub(super) use crate::OwedBecause as Cause;
+use crate::state::tracked::Tracked;
 use crate::{Drive, NodeId, Now, ProcessId};
 
 /// Each waits for its file's own saves, and then for the hub's answer.
@@ -12,12 +14,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Owed {
-    nodes: BTreeMap<NodeId, Debt>,
+    pub nodes: Tracked<NodeId, Debt>,
     pub due: Option<Duration>,
 }
 
 #[derive(Clone)]
-struct Debt {
+pub(super) struct Debt {
     /// Who opened the handles that hold it exclusively.
     takers: Vec<ProcessId>,
     cause: Cause,
@@ -25,16 +27,6 @@ struct Debt {
     /// colleague's lock, so after a refusal it is asked for again with the save.
     beneath: Option<OpId>,
     is_refused: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cause {
-    /// The hub was out of reach, or the file was new and unsaved.
-    Unasked,
-    /// A rename that is a save has made the node another file.
-    Renamed,
-    /// The hub has lost the lease, and the user has been told.
-    Lost,
 }
 
 impl Owed {
@@ -62,8 +54,12 @@ impl Owed {
         self.nodes.values().flat_map(|it| &it.takers)
     }
 
+    pub fn cause(&self, node: NodeId) -> Option<Cause> {
+        self.nodes.get(&node).map(|it| it.cause)
+    }
+
     pub fn is_renamed(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.cause == Cause::Renamed)
+        self.cause(node) == Some(Cause::Renamed)
     }
 }
 
@@ -94,7 +90,7 @@ impl Drive {
     pub(crate) fn ask_for_owed_locks(&mut self, now: Now) {
         if self.online {
             self.end_stand_ins(now);
-            for (node, debt) in self.locks.owed.nodes.clone() {
+            for (node, debt) in BTreeMap::clone(&self.locks.owed.nodes) {
                 if self.settle_debt(now, node, debt) {
                     self.locks.owed.remove(node);
                 }
@@ -107,7 +103,7 @@ impl Drive {
     /// Returns whether it is over.
     fn settle_debt(&mut self, now: Now, node: NodeId, debt: Debt) -> bool {
         let Debt { takers, cause, beneath, is_refused: was_refused } = debt;
-        let asked = self.locks.nodes.get(&node).copied();
+        let asked = self.locks.holders.last_of(node);
         let is_refused = self.take_refusal(node).is_some();
         // Nobody else can lock a file that has gone, or that stays here.
         let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else {
@@ -127,7 +123,7 @@ impl Drive {
         }
         let is_unsaved = self.drafts.of(node).any(|(_, it)| it.live.is_refill && it.dirty);
         let is_asking = self.locks.files.get(&shown.file).is_some_and(|it| it.asking.is_some());
-        if let Some(debt) = self.locks.owed.nodes.get_mut(&node).filter(|_| !is_asking) {
+        if let Some(debt) = self.locks.owed.nodes.get_mut_untracked(&node).filter(|_| !is_asking) {
             debt.beneath = shown.version().filter(|_| cause == Cause::Renamed && is_unsaved);
             debt.is_refused = false;
         }

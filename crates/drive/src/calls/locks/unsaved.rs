@@ -1,7 +1,7 @@
 //! A new file that is locked before its first save. The hub has no file to lock, so it leases the
 //! name, until the file's own lock has been granted or the file has left.
 
-use rushes_ledger::{Change, FileId, LockMode, OpId, Place};
+use rushes_ledger::{FileId, LockMode, OpId, Place};
 use rushes_programs::Shown;
 
 use crate::{Drive, Need, NodeId, Now, Stop};
@@ -28,13 +28,11 @@ impl Drive {
             if self.locks.files.get(&file).is_none_or(|it| it.name.is_none()) {
                 continue;
             }
-            self.locks.left.remove(&(node, file));
-            self.locks.nodes.retain(|holder, held| (*holder, *held) != (node, file));
+            self.locks.holders.unbind(node, file);
             if self.locks.holders(file).next().is_none() {
-                let id = self.queue_request(now, file, Change::Unlock { file }, None);
-                let lock = self.locks.files.entry(file).or_default();
+                let lock = self.queue_release(now, file, None);
                 (lock.held, lock.asking, lock.refusal, lock.given_up) = Default::default();
-                lock.unlocking = Some(id);
+                lock.is_presumed = false;
             }
         }
     }

@@ -1,22 +1,23 @@
-//! Takes again the locks that programs held under an earlier process. The hub's lease outlasts the gap.
+//! The locks that programs held under an earlier process. The hub's leases outlast the gap.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
-use rushes_drive::{Locker, NodeId};
+use parking_lot::Mutex;
+use rushes_drive::{NodeId, Stop};
 use rushes_ledger::LockMode;
 
 use super::{FileLocks, LockRequest};
 use crate::failure::{Failure, found};
 use crate::inodes::Shows;
-use crate::lock_table::LockTable;
 use crate::sqlite;
-use crate::takeover::Entry;
+use crate::takeover::{Entry, Held};
 use crate::volume::{Handle, Locked, Volume};
 
-/// Each is for a save by a colleague who ignores the lock, which came while the hub was being asked.
-const MAX_STALE_ATTEMPTS: usize = 5;
+/// How many are confirmed at once. Each that waits is woken by every call into the drive.
+const CONFIRMED_AT_ONCE: usize = 16;
 
 impl Locked<'_> {
     /// With whether that has no name. A lost handle has no bytes, so it locks whatever is current.
@@ -40,49 +41,56 @@ impl Volume {
     }
 
     /// They hold on this machine at once.
-    pub(in crate::volume) fn inherit_locks(self: &Arc<Self>, node: NodeId, table: &LockTable) {
-        let file = self.locks.of_file(node);
-        table.all().iter().for_each(|lock| file.table.lock().grant(*lock));
-        self.locks.held.lock().insert(node, file.clone());
-        if table.all().iter().any(|it| it.exclusive) {
-            self.locked(|locked| locked.drive.inherit_lock(node));
-        }
-        let volume = self.clone();
-        tokio::spawn(async move {
-            let asking = file.asking.lock().await;
-            let mut answer = Err(Errno::ESTALE);
-            for _ in 0..MAX_STALE_ATTEMPTS {
-                if answer == Err(Errno::ESTALE) {
-                    answer = volume.ask(|locked| volume.lock_again(locked, node, &file)).await;
-                }
-            }
-            drop(asking);
-            volume.locked(|locked| {
-                if answer.is_err() {
-                    volume.lose_locks(locked, node, &file);
-                }
-                volume.leave_if_unlocked(locked, node, &file);
-            });
-            file.freed.notify_waiters();
-        });
-    }
-
-    fn lock_again(
+    pub(in crate::volume) fn inherit_locks(
         &self,
         locked: &mut Locked,
-        node: NodeId,
-        file: &FileLocks,
-    ) -> Result<(), Failure> {
-        let table = file.table.lock();
-        let seen = found(locked.drive.stat(locked.now, node))?.and_then(|stat| {
-            stat.saved.map(|it| Locker::Version(it.version)).or(stat.draft.map(Locker::Draft))
+        held: &Held,
+        has_leases: bool,
+    ) {
+        let mut all = BTreeMap::new();
+        for (node, table) in &held.locks {
+            let file = Arc::<FileLocks>::default();
+            table.all().iter().for_each(|lock| file.table.lock().grant(*lock));
+            self.locks.files.lock().insert(*node, Arc::downgrade(&file));
+            self.locks.held.lock().insert(*node, file);
+            let is_exclusive = table.all().iter().any(|it| it.exclusive);
+            let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
+            all.insert(*node, (mode, self.takers(table.all())));
+        }
+        locked.drive.inherit_locks(locked.now, all, has_leases);
+    }
+
+    /// Ends those that a colleague has been given between the two processes.
+    pub(in crate::volume) fn confirm_inherited_locks(self: &Arc<Self>, held: &Held) {
+        let nodes = Arc::new(Mutex::new(Vec::from_iter(held.locks.keys().copied())));
+        for _ in 0..CONFIRMED_AT_ONCE {
+            let (volume, nodes) = (self.clone(), nodes.clone());
+            let next = move || nodes.lock().pop();
+            tokio::spawn(async move {
+                while let Some(node) = next() {
+                    volume.confirm_lock(node).await;
+                    tokio::task::consume_budget().await;
+                }
+            });
+        }
+    }
+
+    async fn confirm_lock(&self, node: NodeId) {
+        let Some(file) = self.locks.if_held(node) else { return };
+        let asking = file.asking.lock().await;
+        let is_lost = self.ask(|it| match it.drive.confirm_inherited_lock(it.now, node) {
+            Err(need @ Stop::Need(_)) => Err(need.into()),
+            answer => Ok(answer.is_err()),
         });
-        // Nobody else can reach a file that has no name.
-        let Some(seen) = seen.filter(|_| !table.is_empty()) else { return Ok(()) };
-        let is_exclusive = table.all().iter().any(|it| it.exclusive);
-        let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        let takers = self.takers(table.all());
-        Ok(locked.drive.lock_for(locked.now, node, seen, mode, takers)?)
+        let is_lost = is_lost.await == Ok(true);
+        drop(asking);
+        self.locked(|locked| {
+            if is_lost {
+                self.lose_locks(locked, node, &file);
+            }
+            self.leave_if_unlocked(locked, node, &file);
+        });
+        file.freed.notify_waiters();
     }
 
     /// Their programs must not go on as if they had them.

@@ -84,10 +84,11 @@ fn w121_a_lock_that_a_program_keeps_across_a_restart_is_never_free_in_between() 
     let node = office.flock(BOB, LockMode::Exclusive).unwrap().node;
     office.edit(ANN);
     office.restart(BOB);
-    office.desks[BOB].drive.inherit_lock(node);
+    office.desks[BOB].inherit_locks(&[(node, LockMode::Exclusive)], false);
     assert_eq!(office.flock(ANN, LockMode::Exclusive).err(), Some(Errno::Locked));
 
     // Her save, which ignored the lock, does not take it from him.
+    office.call(BOB, |drive, now| drive.confirm_inherited_lock(now, node)).unwrap();
     let bobs = office.flock(BOB, LockMode::Exclusive).unwrap();
     super::super::unlock(&mut office.desks[BOB], &bobs);
     assert!(office.flock(ANN, LockMode::Exclusive).is_ok());

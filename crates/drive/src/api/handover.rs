@@ -1,0 +1,127 @@
+//! What a drive has only in memory, and what programs that outlive its process rely on.
+//!
+//! It leaves as [`HandoverEntry`]s, ahead of the [`crate::Writes`], and comes back as a [`Handover`]. It need
+//! not outlast a power cut, as no program does. A build must read its predecessors', so only add.
+
+use std::collections::{BTreeMap, HashSet};
+
+use rushes_format::FileRef;
+use rushes_ledger::{FileId, LockMode, Place, Run};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// It must have them in safety when it returns.
+pub type KeepHandover = Box<dyn FnMut(Vec<HandoverEntry>) + Send>;
+
+/// `None` takes the last one for that key back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HandoverEntry {
+    /// The node that shows a file, if that is not its own.
+    Bound(FileId, Option<NodeId>),
+    /// The folder that the hub has merged one into.
+    Merged(FileId, Option<FileId>),
+    Leased(FileId, Option<CarriedLease>),
+    Locked(NodeId, Option<CarriedLock>),
+    /// The longest version of a run that is being followed, and the file of that.
+    Followed(FileId, Run, Option<(FileRef, FileId)>),
+}
+
+/// A lease that the hub has granted, and has not been seen to end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedLease {
+    /// `None` if its release is queued.
+    pub(crate) held: Option<LockMode>,
+    /// The incarnation of the process that it was granted to.
+    pub(crate) granted_to: u64,
+    /// A request to make it shared is queued.
+    pub(crate) is_being_shared: bool,
+    /// The folder whose saves that request or the release waits for.
+    pub(crate) drains: Option<FileId>,
+    pub(crate) first_turn: Option<u64>,
+    pub(crate) is_overtaken: bool,
+    pub(crate) is_sqlites: bool,
+    pub(crate) name: Option<Place>,
+}
+
+/// A node that programs have locked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedLock {
+    /// The leases that it shares in, the latest first.
+    pub(crate) files: Vec<FileId>,
+    /// Set if it is exclusive.
+    pub(crate) first_turn: Option<u64>,
+    pub(crate) owed: Option<OwedBecause>,
+}
+
+/// Why the hub does not know of a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OwedBecause {
+    /// The hub was out of reach, or the file was new and unsaved.
+    Unasked,
+    /// A rename that is a save has made the node another file.
+    Renamed,
+    /// The hub has lost the lease, and the user has been told.
+    Lost,
+}
+
+/// What the entries come to.
+#[derive(Clone, Debug, Default)]
+pub struct Handover {
+    pub(crate) bound: BTreeMap<FileId, NodeId>,
+    /// Each with its place in the order of merges.
+    merged: BTreeMap<FileId, (u64, FileId)>,
+    merges: u64,
+    pub(crate) leases: BTreeMap<FileId, CarriedLease>,
+    pub(crate) locks: BTreeMap<NodeId, CarriedLock>,
+    pub(crate) followed: BTreeMap<(FileId, Run), (FileRef, FileId)>,
+    /// No new node may be numbered as these are.
+    pub(crate) spares_in_use: Vec<NodeId>,
+}
+
+impl Handover {
+    pub fn apply(&mut self, entry: HandoverEntry) {
+        fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+            match value {
+                Some(value) => map.insert(key, value),
+                None => map.remove(&key),
+            };
+        }
+        match entry {
+            HandoverEntry::Bound(file, node) => set(&mut self.bound, file, node),
+            HandoverEntry::Merged(from, into) => {
+                self.merges += 1;
+                set(&mut self.merged, from, into.map(|it| (self.merges, it)));
+            }
+            HandoverEntry::Leased(file, lease) => set(&mut self.leases, file, lease),
+            HandoverEntry::Locked(node, lock) => set(&mut self.locks, node, lock),
+            HandoverEntry::Followed(file, run, it) => set(&mut self.followed, (file, run), it),
+        }
+    }
+
+    /// Drops the bindings that concern none of the nodes which the kernel holds, so that a million
+    /// saves make no takeover slow. [`crate::Drive::note_held`] brings one back.
+    pub fn keep_only(&mut self, held: &HashSet<NodeId>) {
+        self.bound.retain(|file, node| held.contains(node) || held.contains(&(*file).into()));
+        self.spares_in_use =
+            held.iter().copied().filter(|it| crate::state::nodes::is_spare(*it)).collect();
+    }
+
+    /// The fewest entries that come to the same.
+    pub fn entries(&self) -> impl Iterator<Item = HandoverEntry> {
+        use HandoverEntry::*;
+        let Self { bound, merged: _, merges: _, leases, locks, followed, spares_in_use: _ } = self;
+        (bound.iter().map(|(file, node)| Bound(*file, Some(*node))))
+            .chain(self.merges().map(|(from, into)| Merged(from, Some(into))))
+            .chain(leases.iter().map(|(file, it)| Leased(*file, Some(it.clone()))))
+            .chain(locks.iter().map(|(node, it)| Locked(*node, Some(it.clone()))))
+            .chain(followed.iter().map(|((file, run), it)| Followed(*file, *run, Some(*it))))
+    }
+
+    /// In their order.
+    pub(crate) fn merges(&self) -> impl Iterator<Item = (FileId, FileId)> {
+        let mut all = Vec::from_iter(self.merged.iter().map(|(from, it)| (it.0, *from, it.1)));
+        all.sort_unstable();
+        all.into_iter().map(|(_, from, into)| (from, into))
+    }
+}

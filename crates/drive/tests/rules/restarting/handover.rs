@@ -1,0 +1,149 @@
+//! What programs rely on when they outlive their mount's process.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+const EXCLUSIVE: LockMode = LockMode::Exclusive;
+
+fn lock(station: &mut Station, file: &str) -> Result<NodeId, Errno> {
+    let stat = station.stat(file)?;
+    let seen = Locker::Version(stat.saved.unwrap().version);
+    station.call(|drive, now| drive.lock(now, stat.node, seen, EXCLUSIVE)).map(|()| stat.node)
+}
+
+fn unlock(station: &mut Station, node: NodeId) {
+    station.drive.unlock(station.now(), node);
+    station.run();
+}
+
+/// For twice as long as a lease.
+fn idle(hub: &Hub, stations: [&mut Station; 2]) {
+    let [a, b] = stations;
+    for _ in 0..20 {
+        a.run();
+        b.run();
+        hub.pass(Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn y22_a_lease_is_renewed_while_its_file_uploads_and_ends_at_its_unlock() {
+    for (restarts, leases_are_known) in [(1, true), (2, true), (1, false)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let node = lock(&mut a, "p/f").unwrap();
+        a.stall_uploads_from = 0;
+        a.write(&process(), "p/f", "v2");
+        for _ in 0..restarts {
+            match leases_are_known {
+                true => a.hand_over(&[(node, EXCLUSIVE)]),
+                false => a.restart(),
+            }
+            a.inherit_locks(&[(node, EXCLUSIVE)], leases_are_known);
+        }
+        idle(&hub, [&mut a, &mut b]);
+        assert_eq!(lock(&mut b, "p/f"), Err(Errno::Locked));
+
+        a.stall_uploads_from = u64::MAX;
+        idle(&hub, [&mut a, &mut b]);
+        unlock(&mut a, node);
+        b.run();
+        assert!(lock(&mut b, "p/f").is_ok());
+        assert!(a.status().notices.is_empty());
+    }
+}
+
+#[test]
+fn y22_a_release_still_waits_for_the_saves_under_its_lock() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let node = lock(&mut a, "p/f").unwrap();
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/beside", "new");
+    unlock(&mut a, node);
+    a.hand_over(&[]);
+    idle(&hub, [&mut a, &mut b]);
+    assert_eq!(lock(&mut b, "p/f"), Err(Errno::Locked));
+
+    a.stall_uploads_from = u64::MAX;
+    a.run();
+    assert!(lock(&mut b, "p/f").is_ok());
+    assert_eq!(b.peek("p/beside"), "new");
+}
+
+#[test]
+fn y22_a_lock_that_a_colleague_has_had_in_the_gap_is_refused_and_told_of() {
+    for is_taken in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let node = lock(&mut a, "p/f").unwrap();
+        hub.pass(Duration::from_secs(30));
+        if is_taken {
+            let theirs = lock(&mut b, "p/f").unwrap();
+            unlock(&mut b, theirs);
+        }
+        a.hand_over(&[(node, EXCLUSIVE)]);
+        let answer = a.call(|drive, now| drive.confirm_inherited_lock(now, node));
+        assert_eq!((answer.is_err(), a.was_told("no longer locked")), (is_taken, is_taken));
+    }
+}
+
+#[test]
+fn y22_a_lock_that_was_taken_offline_is_still_owed() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.disconnect();
+    let node = lock(&mut a, "p/f").unwrap();
+    a.hand_over(&[(node, EXCLUSIVE)]);
+    a.connect();
+    a.sync();
+    assert_eq!(lock(&mut b, "p/f"), Err(Errno::Locked));
+}
+
+#[test]
+fn y23_a_lock_stays_on_a_file_that_has_left_the_view() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.mkdir("p/archive").unwrap();
+    a.save(&process(), "p/f", "v2", Style::Rsync).unwrap();
+    sync(&mut a, &mut b);
+    let node = lock(&mut a, "p/f").unwrap();
+    b.rename(&process(), "p/f", "p/archive/f").unwrap();
+    sync(&mut b, &mut a);
+    b.write(&process(), "p/f", "another");
+    sync(&mut b, &mut a);
+    a.hand_over(&[(node, EXCLUSIVE)]);
+    idle(&hub, [&mut a, &mut b]);
+    assert_eq!(lock(&mut b, "p/archive/f"), Err(Errno::Locked));
+    assert!(lock(&mut b, "p/f").is_ok());
+    assert_eq!(a.stat("p/archive/f").unwrap().node, node);
+}
+
+#[test]
+fn y23_each_node_shows_the_same_file_after_a_save_in_any_style() {
+    for style in Style::ALL {
+        let (_hub, mut a, _b) = pair_with_file();
+        let (editor, first) = (process(), a.stat("p/f").unwrap().node);
+        a.read(&editor, "p/f");
+        a.save(&editor, "p/f", "v2", style).unwrap();
+        a.sync();
+        let look = |a: &mut Station| {
+            let nodes = Vec::from_iter(a.names("p").iter().map(|it| a.stat(&format!("p/{it}"))));
+            let first = a.call(|drive, now| drive.stat(now, first)).map(|it| it.name);
+            (Vec::from_iter(nodes.into_iter().map(|it| it.unwrap().node)), first)
+        };
+        let before = look(&mut a);
+        a.hand_over(&[]);
+        assert_eq!(look(&mut a), before, "{style:?}");
+    }
+}
+
+#[test]
+fn y23_a_folder_that_has_merged_is_still_known_by_its_node() {
+    let (_hub, mut a, mut b) = pair();
+    let own = a.mkdir("p/out").unwrap().node;
+    b.mkdir("p/out").unwrap();
+    b.write(&process(), "p/out/frame", "x");
+    sync(&mut b, &mut a);
+    for _ in 0..2 {
+        a.hand_over(&[]);
+        assert_eq!(a.stat("p/out").unwrap().node, own);
+        assert!(a.call(|drive, now| drive.lookup(now, own, &Name::new("frame").unwrap())).is_ok());
+    }
+}
