@@ -395,6 +395,11 @@ impl Drive {
         while let Some((folder, places)) = self.needlessly_kept() {
             self.reporting(now_ns, places, |drive| drive.mirror.kept.remove(folder));
         }
+        while let Some((folder, kept)) = self.kept_in_the_way() {
+            let places = vec![kept.place.clone(), kept.shown_place()];
+            self.reporting(now_ns, places, |drive| drive.mirror.kept.insert(folder, kept));
+        }
+        self.seek_kept_folders();
     }
 
     fn reporting(&mut self, now_ns: i64, mut places: Vec<Place>, change: impl FnOnce(&mut Self)) {

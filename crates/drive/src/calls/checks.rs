@@ -185,7 +185,12 @@ impl Drive {
     ) -> Result<(), Stop> {
         let revoked = self.revocation().map(|it| (Errno::Forbidden, it.into()));
         let crossing = self.undecided_crossing(now, place)?.map(|it| (Errno::Busy, it.into()));
-        let Some((errno, reason)) = revoked.or(why).or(crossing) else { return Ok(()) };
+        let is_astray = self.is_astray(place.folder) && self.shown_at(&place.spot()).is_none();
+        let astray = is_astray.then(|| {
+            let reason = "a colleague has moved or deleted its folder, and the hub cannot be asked where it is";
+            (Errno::Offline, reason.into())
+        });
+        let Some((errno, reason)) = revoked.or(why).or(crossing).or(astray) else { return Ok(()) };
         self.tell_refusal(now, self.path_to(place), &reason);
         Err(errno.because(reason))
     }

@@ -8,6 +8,7 @@ use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, NameKey, Position, Refusal, Update};
 
 use super::seeking::Search;
+use super::sight::Way;
 use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task, Wanted};
 
@@ -28,6 +29,8 @@ pub(crate) struct Listings {
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     pub(super) evicted: BTreeMap<FileId, FileId>,
     pub(super) search: Search,
+    /// The folders that are being sought for the sake of kept ones.
+    pub(super) ways: BTreeMap<FileId, Way>,
     /// The hub has left part of a search unanswered, and none has been finished since.
     pub(super) is_search_cut: bool,
     pub(super) search_again_at: Option<Duration>,
@@ -64,6 +67,11 @@ struct Failure {
 impl Listings {
     pub fn is_asked(&self, folder: FileId) -> bool {
         self.asked.contains_key(&folder)
+    }
+
+    /// It is being listed, or cannot be asked for again yet.
+    pub(super) fn is_awaited(&self, folder: FileId) -> bool {
+        self.is_asked(folder) || self.failed.contains_key(&folder)
     }
 
     pub fn evicted_from(&self, folder: FileId) -> Option<FileId> {
@@ -321,6 +329,7 @@ impl Drive {
         self.tell_of_listing(folder);
         self.continue_walks(folder);
         self.note_searched(now, folder, true);
+        self.release_kept_places(now.wall_ns);
         self.evict_folders(folder);
     }
 
@@ -375,6 +384,7 @@ impl Drive {
 
     pub(super) fn abandon_listings(&mut self) {
         self.listings.failed.clear();
+        self.listings.ways.clear();
         self.walks = Default::default();
         for folder in Vec::from_iter(self.listings.asked.keys().copied()) {
             self.listings.forget(folder);

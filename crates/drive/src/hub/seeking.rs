@@ -16,6 +16,7 @@ use std::ops::RangeBounds;
 use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot, Update};
 
 use super::listings::RETRY_AFTER;
+use super::sight::Way;
 use crate::state::mirror::{Debt, Freshness, Listing};
 use crate::state::queue::Marked;
 use crate::state::spot_of;
@@ -59,6 +60,8 @@ impl Drive {
 
     /// Takes up a search that the end of a connection has cut short.
     pub(super) fn resume_search(&mut self) {
+        self.listings.ways.retain(|_, it| !matches!(it, Way::Unanswered));
+        self.seek_kept_folders();
         let sought = self.mirror.listings.iter().filter(|(_, it)| it.is_sought);
         let owed =
             self.mirror.listings.iter().filter(|(_, it)| it.debt.is_some() || it.is_outdated);
@@ -244,6 +247,11 @@ impl Drive {
 
     /// Answers [`Task::Locate`] with the file's folder. `None` if it is deleted or out of sight.
     pub fn handle_located(&mut self, file: FileId, folder: Option<FileId>) {
+        self.follow_way(file, folder);
+        self.end_locating(file, folder);
+    }
+
+    fn end_locating(&mut self, file: FileId, folder: Option<FileId>) {
         if let Some(folder) = folder.filter(|_| self.online && self.has_followers(file)) {
             self.ask_for(folder);
         }
@@ -263,7 +271,11 @@ impl Drive {
         if self.listings.search.locating.contains(&file) {
             self.note_gap(now);
         }
-        self.handle_located(file, None);
+        if let Some(step) = self.listings.ways.get_mut(&file) {
+            *step = Way::Unanswered;
+            self.listings.search_again_at.get_or_insert(now.steady + RETRY_AFTER);
+        }
+        self.end_locating(file, None);
     }
 
     /// The listing of `folder` has ended.

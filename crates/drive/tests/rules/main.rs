@@ -14,6 +14,7 @@ mod desks;
 mod duplicates;
 mod failed_reads;
 mod guard;
+mod kept_folders;
 mod late_names;
 mod late_saves;
 mod leftovers;
