@@ -6,15 +6,17 @@
 //! It never names another file, and keeps no descriptor, so it cannot hold a dead mount up.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::time::Duration;
 
 use fuser::BackingId;
 use parking_lot::Mutex;
 use rustix::fs::{FileType, fstat, makedev};
-use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_peercred};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, connect, recvmsg,
@@ -28,6 +30,7 @@ pub const BACKINGS_COMMAND: &str = "serve-backings";
 /// As in `rushes-passthrough.socket`.
 const SOCKET: &str = "/run/rushes-passthrough";
 const PATIENCE: Duration = Duration::from_secs(5);
+const MAX_CONNECTIONS_PER_USER: usize = 4;
 const MAX_DESCRIPTORS: usize = 2;
 const OPEN: u32 = 0;
 const REFUSED: u32 = 0;
@@ -69,7 +72,23 @@ impl Client {
 
 /// Serves the connection that is this process's standard input, until that ends.
 pub fn serve_backings() -> anyhow::Result<()> {
-    Ok(serve(io::stdin().as_fd())?)
+    let socket = io::stdin();
+    let places = std::env::var_os("RUNTIME_DIRECTORY");
+    let _place = places.map(|it| take_place(it.as_ref(), socket.as_fd())).transpose()?;
+    Ok(serve(socket.as_fd())?)
+}
+
+/// systemd counts a Unix socket's connections by user only from version 256. So each process locks
+/// one of its caller's few files, in the folder that the unit shares among them.
+fn take_place(folder: &Path, socket: BorrowedFd) -> anyhow::Result<File> {
+    let user = socket_peercred(socket)?.uid.as_raw();
+    for number in 0..MAX_CONNECTIONS_PER_USER {
+        let place = File::create(folder.join(format!("{user}.{number}")))?;
+        if place.try_lock().is_ok() {
+            return Ok(place);
+        }
+    }
+    anyhow::bail!("user {user} has {MAX_CONNECTIONS_PER_USER} connections already")
 }
 
 fn serve(socket: BorrowedFd) -> io::Result<()> {
@@ -135,7 +154,7 @@ fn receive(socket: BorrowedFd) -> io::Result<(u32, Vec<OwnedFd>)> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
+    use std::os::unix::net::UnixStream;
 
     use rustix::fs::{Mode, OFlags, openat};
     use rustix::net::socketpair;
@@ -164,5 +183,23 @@ mod tests {
             assert_eq!(receive(ours.as_fd()).unwrap().1.len(), 1, "the folder");
             assert_eq!(receive(ours.as_fd()).unwrap().0, REFUSED);
         }
+    }
+
+    #[test]
+    fn k7_a_user_has_only_a_few_connections_at_once() {
+        let (folder, (socket, _peer)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+        let take = || take_place(folder.path(), socket.as_fd());
+        let mut held = Vec::from_iter((0..MAX_CONNECTIONS_PER_USER).map(|_| take().unwrap()));
+        assert!(take().is_err());
+        held.pop();
+        assert!(take().is_ok());
+    }
+
+    #[test]
+    fn k7_the_packages_socket_is_only_for_a_group() {
+        let socket = include_str!("../../../../packaging/systemd/rushes-passthrough.socket");
+        let service = include_str!("../../../../packaging/systemd/rushes-passthrough@.service");
+        assert!(socket.contains("\nSocketMode=0660\n") && socket.contains("\nSocketGroup="));
+        assert!(service.contains("\nRuntimeDirectory="));
     }
 }
