@@ -128,6 +128,7 @@ fn routes(site: Shared) -> Router {
         .route("/", get(pages::overview::show))
         .route("/transfers", get(pages::transfers::show))
         .route("/machines", get(pages::machines::show))
+        .route("/machines/departed", get(pages::machines::show_departed))
         .route("/machines/{id}/revoke", get(pages::machines::confirm_revoking))
         .route("/machines/{id}/revoke", post(actions::people::revoke))
         .route("/files", get(pages::files::show_root))

@@ -199,13 +199,26 @@ pub(crate) async fn remove(folder: &Folder, name: &Name) -> Result<()> {
         "{name} can no longer log in, but their workstation has not stopped; see the gateway's log"
     );
     folder.samba.set_logins(&folder.people()?)?;
+    let signed_out = sign_out(&Enrolment::load(&kept)?).await;
     if holds_nothing {
         fs::remove_dir_all(&kept)?;
     } else {
         say!("Some of their saves may be unsent: rushes export-queue --data {kept:?} DIR")?;
     }
     name.delete_account().await?;
-    say!("Removed {name}. Next: rushes admin revoke {}", enrolment.member.name)
+    let revoke = format!("rushes admin revoke {}", enrolment.member.name);
+    signed_out.with_context(|| {
+        format!("{name} is removed, but their console sessions go on; end them with `{revoke}`")
+    })?;
+    say!("Removed {name}. Next: {revoke}")
+}
+
+/// The sessions of a workstation that is revoked have ended already.
+async fn sign_out(person: &Enrolment) -> Result<()> {
+    match tell_hub(person, Action::SignOut).await {
+        Err(error) if matches!(error.downcast_ref(), Some(HubError::ShutOut(_))) => Ok(()),
+        result => result,
+    }
 }
 
 async fn comes_true(patience: Duration, condition: impl AsyncFn() -> bool) -> bool {

@@ -138,26 +138,25 @@ impl Colleagues {
     }
 
     /// Takes away the rights that `teller`'s later list lacks, and never adds one. A colleague is
-    /// believed only about the projects that it is on. Returns whether any has gone.
+    /// believed only about itself, and the projects that it is on. Returns whether any has gone.
     pub fn strike_by(&mut self, teller: MachineId, later: &Self) -> bool {
-        let (Some(known), Some(told)) = (self.desks.get(&teller), later.desks.get(&teller)) else {
-            return false;
-        };
+        let Some(known) = self.desks.get(&teller) else { return false };
         if !later.issue.may_know_more_than(self.issue) {
             return false;
         }
         let (known, before, nobody) = (known.user.clone(), self.desks.clone(), User::default());
-        let is_told_of = |project| known.access(project).and(told.user.access(project)).is_some();
+        let told = later.desks.get(&teller).map_or(&nobody, |it| &it.user);
+        let is_told_of = |project| known.access(project).and(told.access(project)).is_some();
         for (id, Colleague { user, .. }) in &mut self.desks {
             let now = later.desks.get(id).map_or(&nobody, |it| &it.user);
-            if user.all_projects && !now.all_projects && has_projects(&told.user) {
+            if user.all_projects && !now.all_projects && (has_projects(told) || *id == teller) {
                 user.all_projects = false;
                 let kept =
                     now.projects.iter().map(|(id, access)| (*id, Access::Editor.min(*access)));
                 user.projects.extend(kept);
             }
             user.projects.retain(|project, access| match now.access(*project) {
-                _ if !is_told_of(*project) => true,
+                _ if !is_told_of(*project) && *id != teller => true,
                 left => left.map(|left| *access = left.min(*access)).is_some(),
             });
         }
@@ -230,6 +229,20 @@ mod tests {
             assert!(!anns.strike_by(BOB, &bobs(4).unwrap()));
             anns.strike_by(BOB, &bobs(6).unwrap());
             assert_eq!(eves_access(&anns), left, "{is:?}");
+        }
+    }
+
+    #[test]
+    fn y7_a_colleague_is_believed_about_its_own_loss() {
+        let unshared = FileId([3; 16]);
+        for was in [on(&[(FILM, Editor), (ADVERT, Editor)]), everywhere()] {
+            for (is, left) in [(FILM, Some(Editor)), (unshared, None)] {
+                let eves = office(6, Some(on(&[(is, Editor)]))).shown_to(EVE).unwrap();
+                let mut anns = office(5, Some(was.clone())).shown_to(ANN).unwrap();
+                anns.strike_by(EVE, &eves.shown_to(ANN).unwrap());
+                assert_eq!(eves_access(&anns), [left, None]);
+                assert!(anns.desks.contains_key(&BOB));
+            }
         }
     }
 

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 use rushes_format::MachineId;
-use rushes_ledger::{Action, FileId, Keeping, Member, is_same_label};
+use rushes_ledger::{Action, FileId, Keeping, is_same_label};
 use rushes_terminal::say;
 
+use super::machines::{ever_enrolled, only_one_named};
 use super::purge::pending;
 use crate::session::Session;
 
@@ -48,20 +49,10 @@ async fn pending_purge(session: &Session, typed: &str) -> Result<FileId> {
     }
 }
 
-/// A machine's name may have been that of several, which were revoked in turn.
 async fn absent_workstation(session: &Session, name: &str) -> Result<MachineId> {
-    let is_meant = |it: &Member| is_same_label(name, &it.name) || it.id.to_string() == name;
-    let mut members = session.all_members().await?;
-    members.retain(|it| it.user.is_some() && is_meant(it));
-    ensure!(!members.is_empty(), "no workstation is named {name:?}; see `rushes admin machines`");
-    let [member] = &members[..] else {
-        let describe = |it: &Member| {
-            let state = it.revoked.map_or("in use".into(), |time| format!("revoked {time}"));
-            format!("\n  {}: joined {}, {state}", it.id, it.joined)
-        };
-        let all = String::from_iter(members.iter().map(describe));
-        bail!("several workstations have been named {name:?}; give the id of one:{all}")
-    };
+    let mut members = ever_enrolled(session).await?;
+    members.retain(|it| it.user.is_some());
+    let member = only_one_named(&members, "workstation", name)?;
     let machines = session.hub.machines().await?;
     ensure!(
         !machines.iter().any(|it| it.online && it.member.id == member.id),

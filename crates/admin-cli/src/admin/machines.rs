@@ -65,11 +65,9 @@ pub async fn list_departed(session: &Session, output: Output) -> Result<()> {
 }
 
 pub async fn revoke(session: &Session, name: &str) -> Result<()> {
-    let mut members = session.members().await?;
-    if !members.iter().any(|it| is_named(it, name)) {
-        members.extend(departed(session).await?);
-    }
-    let member = only_one_named(&members, name)?;
+    let members = ever_enrolled(session).await.with_context(|| format!("cannot revoke {name}"))?;
+    let members = Vec::from_iter(members.into_iter().filter(|it| it.revoked.is_none()));
+    let member = only_one_named(&members, "machine", name)?;
     let open =
         invitations(session).await.with_context(|| format!("cannot revoke {}", member.name))?;
     let was_recording = session.hub.status().await.is_ok_and(|it| it.commits_wait_for.is_none());
@@ -116,24 +114,40 @@ async fn wait_until_recorded(session: &Session) -> Result<bool> {
     }
 }
 
-fn is_named(member: &Member, name: &str) -> bool {
-    is_same_label(name, &member.name) || member.id.to_string() == name
+/// Those that are revoked or have departed too.
+pub(super) async fn ever_enrolled(session: &Session) -> Result<Vec<Member>> {
+    let mut members = session.all_members().await?;
+    members.extend(departed(session).await?);
+    // One may have departed between the two questions.
+    members.sort_by_key(|it| (it.joined, it.id));
+    members.dedup_by_key(|it| it.id);
+    Ok(members)
 }
 
-/// A replica that is being replaced shares its name with the newcomer, and departed nodes may too.
-fn only_one_named<'a>(members: &'a [Member], name: &str) -> Result<&'a Member> {
-    match Vec::from_iter(members.iter().filter(|it| is_named(it, name)))[..] {
-        [] => bail!("no machine is named {name:?}; see `rushes admin machines`"),
+/// A name passes to a replacement, and from one ephemeral node to the next. An id never does.
+pub(super) fn only_one_named<'a>(
+    members: &'a [Member],
+    kind: &str,
+    name: &str,
+) -> Result<&'a Member> {
+    let is_named = |it: &&Member| is_same_label(name, &it.name) || it.id.to_string() == name;
+    match Vec::from_iter(members.iter().filter(is_named))[..] {
+        [] => bail!("no {kind} is named {name:?}; see `rushes admin machines`"),
         [member] => Ok(member),
         ref several => {
             let describe = |it: &&Member| {
                 let address = it.address.as_deref().unwrap_or("no address");
-                format!("\n  {}  at {address}, joined {}", it.id, it.joined)
+                let state = match (it.revoked, it.departed) {
+                    (Some(time), _) => format!("revoked {time}"),
+                    (None, Some(time)) => format!("departed {time}"),
+                    (None, None) => "in use".into(),
+                };
+                format!("\n  {}  at {address}, joined {}, {state}", it.id, it.joined)
             };
             let choices = String::from_iter(several.iter().map(describe));
-            let what = match several[0].role {
-                Role::Hub => "a replica and its replacement",
-                _ => "several nodes that have departed",
+            let what = match several.iter().all(|it| it.role == Role::Hub) {
+                true => "a replica and its replacement".into(),
+                false => format!("several {kind}s"),
             };
             bail!("{name:?} names {what}; give one of these ids:{choices}")
         }

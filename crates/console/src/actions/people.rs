@@ -179,5 +179,5 @@ pub async fn revoke(
     visitor.hub.revoke(member.id).await?;
     // It may have been this replica, or the machine that this browser was signed in from.
     let time = member.revoked.unwrap_or(jiff::Timestamp::now().into());
-    Ok(done(&visitor, &format!("{}: {}", member.name, machines::revoked_on(time))).await)
+    Ok(done(&visitor, &format!("{}: {}", member.name, machines::revoked_on(&member, time))).await)
 }

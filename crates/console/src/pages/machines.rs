@@ -44,8 +44,40 @@ pub async fn members(visitor: &Visitor) -> PageResult<Vec<Member>> {
 }
 
 pub async fn member(visitor: &Visitor, id: &str) -> PageResult<Member> {
-    let found = members(visitor).await?.into_iter().find(|member| member.id.to_string() == id);
-    Ok(found.ok_or(Refusal::NotFound)?)
+    let is_meant = |member: &Member| member.id.to_string() == id;
+    match members(visitor).await?.into_iter().find(is_meant) {
+        Some(member) => Ok(member),
+        None => Ok(departed(visitor).await?.into_iter().find(is_meant).ok_or(Refusal::NotFound)?),
+    }
+}
+
+async fn departed(visitor: &Visitor) -> PageResult<Vec<Member>> {
+    Ok(visitor.hub.query_pages(usize::MAX, |from| Query::Departed { from }).await?)
+}
+
+pub async fn show_departed(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
+    visitor.require_admin()?;
+    let mut nodes = departed(&visitor).await?;
+    nodes.retain(|it| it.revoked.is_none());
+    nodes.sort_by_key(|it| std::cmp::Reverse(it.departed));
+    let (nodes, links) = paging.cut(nodes, "");
+    let rows = nodes.iter().map(|it| {
+        let cells = [
+            html! { bdi { (it.name) } },
+            html! { bdi { (it.user.as_deref().unwrap_or_default()) } },
+            moment(it.joined),
+            moment(it.departed.unwrap_or(it.joined)),
+            html! { a href=(revoking_url(it)) { "Revoke…" } },
+        ];
+        row(it.id, cells)
+    });
+    let content = html! {
+        h1 { "Departed nodes" }
+        p { "The data folder of each is a key to the studio, until it is revoked." }
+        (table(&["Name", "User", "Joined", "Departed", ""], "No node has departed.", rows))
+        (links)
+    };
+    Ok(page(&visitor, Section::Machines, Refresh::Still, content))
 }
 
 pub async fn offices(visitor: &Visitor) -> PageResult<BTreeSet<String>> {
@@ -83,12 +115,19 @@ pub async fn show(
             (servers(&machines, visitor.hub.status().await?.leader))
         }
         (links)
+        p { a href="/machines/departed" { "Departed nodes" } }
     };
     Ok(page(&visitor, Section::Machines, Refresh::Live, content))
 }
 
-pub fn revoked_on(time: Time) -> String {
-    format!("Revoked on {}. It can join again only with a new invitation.", moment_in_words(time))
+const TOKEN_STILL_WORKS: &str = "Its token still works until its invitation is withdrawn.";
+
+pub fn revoked_on(member: &Member, time: Time) -> String {
+    let way_back = match member.ephemeral {
+        Some(_) => TOKEN_STILL_WORKS,
+        None => "It can join again only with a new invitation.",
+    };
+    format!("Revoked on {}. {way_back}", moment_in_words(time))
 }
 
 pub async fn confirm_revoking(
@@ -107,13 +146,14 @@ pub async fn confirm_revoking(
     let content = html! {
         h1.name { bdi { (member.name) } }
         @if let Some(time) = member.revoked {
-            p.card.notice.off { (revoked_on(time)) }
+            p.card.notice.off { (revoked_on(&member, time)) }
         } @else {
             @match machine.and_then(|it| Some((it.online, only_there(it.report.as_ref()?)))) {
                 Some((_, queued @ 1..)) => p.card.notice.warn { "It has " (count(queued, "change")) " that no other machine has." },
                 Some((true, 0)) => {},
                 _ => p.card.notice.warn { "It is offline, and may have changes that no other machine has." },
             }
+            @if member.ephemeral.is_some() { p.card.notice.warn { (TOKEN_STILL_WORKS) } }
             @if is_last_store {
                 p.card.notice.warn {
                     @if has_others { "No other store is serving. Until one does" } @else { "It is the only store. Until another joins" }

@@ -90,6 +90,11 @@ impl Service {
                 }
                 (rights, _) => rights,
             }?;
+        let member = ledger::member(&self.replica.applied_view(), asker.id);
+        // A browser has all the rights of its user, who may be an admin.
+        if member.is_some_and(|it| it.ephemeral.is_some()) {
+            return Err(Refusal::Invalid("an ephemeral node cannot sign in".into()).into());
+        }
         let user = match asker.role {
             Role::Hub => actor.user,
             Role::Workstation => Some(rights.name),

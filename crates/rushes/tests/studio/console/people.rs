@@ -141,4 +141,41 @@ fn a34_a_new_gateway_password_ends_that_persons_sessions_and_codes() {
     visit.open(&earlier, "session has ended");
     visit.open(&sign_in_page(), "Sign out");
     assert_eq!(visit.status_of("/files", None, true), 200);
+    // So does removing them (Y10).
+    gateway.run(&["remove", "ann"], "").unwrap();
+    assert_eq!(visit.status_of("/files", None, true), 401);
+}
+
+#[test]
+fn y8_y9_a_departed_node_is_revoked_only_by_its_id_and_no_node_signs_in() {
+    let visit = Visit::start();
+    let admin = |words: &str| visit.studio.administer(&Vec::from_iter(words.split(' ')));
+    let invitation = admin("invite --office farm --ephemeral --all-projects --json").unwrap();
+    let invitation: Value = serde_json::from_str(&invitation).unwrap();
+    let join = |night: &str| {
+        let data = visit.studio.scratch().join(night);
+        let mut join = rushes(&["join", invitation["token"].as_str().unwrap(), "--name=node"]);
+        succeed(join.args(["--listen=127.0.0.1:9", "--data"]).arg(&data));
+        data
+    };
+    let last = rushes_hub_api::Enrolment::load(&join("last night")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let hub = rushes_hub_api::HubClient::for_command(&last).unwrap();
+        hub.wait_for_hub(std::time::Duration::from_secs(30)).await.unwrap();
+        hub.manage(rushes_ledger::Action::Leave).await.unwrap();
+    });
+    let told = fail(rushes(&["admin", "sign-in", "--data"]).arg(join("tonight")));
+    assert!(told.contains("ephemeral node cannot sign in"), "{told}");
+    for verb in ["revoke", "let-go"] {
+        let told = format!("{:#}", admin(&format!("admin {verb} node")).unwrap_err());
+        assert!(told.contains(&last.member.id.to_string()) && told.contains("departed"), "{told}");
+    }
+
+    visit.sign_in_from("hub-1");
+    visit.open("/machines/departed", "node");
+    visit.click_in_row("node", "Revoke…");
+    visit.wait_for_text("token still works");
+    visit.click("Revoke node");
+    visit.wait_for_text("Revoked on");
+    assert!(admin("admin revoke node").unwrap().contains("Revoked node"));
 }
