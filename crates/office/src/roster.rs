@@ -106,13 +106,15 @@ pub struct Roster {
     far_count: usize,
     /// Members that share a computer with another, which alone keeps copies for the office.
     lodgers: BTreeMap<MachineId, MachineId>,
+    /// The positions of the holders that keep copies for others.
+    holders: Vec<usize>,
 }
 
 impl Roster {
     pub fn new(members: Vec<Member>) -> Self {
         let rankings = vec![[NOBODY; RANKED_COUNT]; SLOT_COUNT];
-        let (suspects, lodgers) = Default::default();
-        Self { members: Vec::new(), rankings, suspects, far_count: 0, lodgers }
+        let (suspects, lodgers, holders) = Default::default();
+        Self { members: Vec::new(), rankings, suspects, far_count: 0, lodgers, holders }
             .with_members(members)
     }
 
@@ -144,7 +146,9 @@ impl Roster {
             admit(ranking, &newcomers, &members, slot)
         };
         let rankings = Slot::all().zip(&self.rankings).map(rerank).collect();
-        Self { members, rankings, suspects: BTreeSet::new(), far_count: 0, lodgers }
+        let holders = everyone.into_iter().filter(|&at| !crate::is_guest(members[at].disk));
+        let holders = holders.collect();
+        Self { members, rankings, suspects: BTreeSet::new(), far_count: 0, lodgers, holders }
     }
 
     pub fn with_suspects(self, suspects: BTreeSet<MachineId>) -> Self {
@@ -178,6 +182,18 @@ impl Roster {
     /// share a computer.
     pub fn ranked(&self, slot: Slot) -> impl Iterator<Item = &Member> + Clone {
         positions(&self.rankings[slot.index()]).map(|at| &self.members[at])
+    }
+
+    /// For an unarchived block: [`Self::ranked`], and then further holders by rank, until there are
+    /// as many holders as there would be with no guests in the office.
+    pub fn ranked_with_holders(&self, slot: Slot) -> impl Iterator<Item = &Member> + Clone {
+        let best = &self.rankings[slot.index()];
+        let mut holders = [NOBODY; RANKED_COUNT];
+        if self.ranked(slot).any(|it| crate::is_guest(it.disk)) {
+            holders = admit(holders, &self.holders, &self.members, slot);
+        }
+        let further = holders.into_iter().filter(|at| *at != NOBODY && !best.contains(at));
+        self.ranked(slot).chain(further.map(|at| &self.members[usize::from(at)]))
     }
 
     /// The same for all the members of one computer. Count copies by this.

@@ -193,7 +193,7 @@ impl Swarm {
         staged_since: Option<Instant>,
     ) -> Vec<MachineId> {
         let roster = self.0.office.roster();
-        let ranked = roster.ranked(Slot::of(id)).map(|member| member.id).enumerate();
+        let ranked = roster.ranked_with_holders(Slot::of(id)).map(|member| member.id).enumerate();
         let mut candidates = ranked
             .filter(|&(_, machine)| roster.is_holder(machine) && machine != roster.host(self.id()))
             .collect::<Vec<_>>()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_cache::{CacheError, Class, Stamp, footprint};
+use rushes_cache::{CacheError, Class, Stamp, Standing, footprint};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Due;
@@ -36,16 +36,39 @@ pub enum WarmError {
     Evicted,
 }
 
+#[derive(Default)]
+struct Copies {
+    hosts: BTreeSet<MachineId>,
+    is_unarchived: bool,
+}
+
 impl Swarm {
     /// For each block, how many computers of the office say that they hold it now.
     pub async fn copies(&self, ids: &[BlockId]) -> Vec<usize> {
-        let mut hosts: BTreeMap<_, _> = ids.iter().map(|&id| (id, BTreeSet::new())).collect();
-        let questions = self.likely_holders(hosts.keys().copied().collect()).await;
+        let found = self.find_copies(ids).await;
+        ids.iter().map(|id| found[id].hosts.len()).collect()
+    }
+
+    /// The same, but the copies of an unarchived block count only on machines that last.
+    pub async fn lasting_copies(&self, ids: &[BlockId]) -> Vec<usize> {
+        let (found, roster) = (self.find_copies(ids).await, self.0.office.roster());
+        let count = |Copies { hosts, is_unarchived }: &Copies| {
+            hosts.iter().filter(|it| !is_unarchived || roster.is_holder(**it)).count()
+        };
+        ids.iter().map(|id| count(&found[id])).collect()
+    }
+
+    async fn find_copies(&self, ids: &[BlockId]) -> BTreeMap<BlockId, Copies> {
+        let mut all: BTreeMap<_, _> = ids.iter().map(|&id| (id, Copies::default())).collect();
+        let questions = self.likely_holders(all.keys().copied().collect()).await;
         let roster = self.0.office.roster();
-        let found =
-            |id, _, machine, _: &_| _ = hosts.entry(id).or_default().insert(roster.host(machine));
+        let found = |id, standing: Standing, machine, _: &_| {
+            let copies = all.entry(id).or_default();
+            copies.hosts.insert(roster.host(machine));
+            copies.is_unarchived |= standing.protected;
+        };
         self.check(questions, found).await;
-        ids.iter().map(|id| hosts[id].len()).collect()
+        all
     }
 
     /// Those of `ids` that their keepers know a copy of. It takes one message to each keeper.
@@ -97,7 +120,9 @@ impl Swarm {
             let mut machines = named.remove(&id).unwrap_or_default();
             // With the keeper silent, repair may have gone further down the ranking.
             let depth = if machines.is_empty() { RANKED_COUNT } else { UNARCHIVED_COPIES };
-            machines.extend(roster.ranked(Slot::of(id)).take(depth).map(|member| member.id));
+            let ranked = roster.ranked_with_holders(Slot::of(id)).map(|member| member.id);
+            machines.extend(ranked.clone().take(depth));
+            machines.extend(ranked.filter(|it| roster.is_holder(*it)).take(depth));
             machines.insert(self.id());
             machines.into_iter().for_each(|machine| questions.entry(machine).or_default().push(id));
         }

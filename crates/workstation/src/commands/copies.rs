@@ -25,7 +25,7 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     context.report("asking the office");
     let roots: BTreeSet<_> = contents.files.iter().map(|(_, file)| file.root).collect();
     let mut blocks: Vec<_> = roots.iter().copied().collect();
-    let mut counts = parts.swarm.copies(&blocks).await;
+    let mut counts = parts.swarm.lasting_copies(&blocks).await;
 
     let larger: Vec<_> = contents
         .files
@@ -37,7 +37,7 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     let all: BTreeSet<_> =
         finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();
     blocks.extend(all.difference(&roots));
-    counts.extend(parts.swarm.copies(&blocks[roots.len()..]).await);
+    counts.extend(parts.swarm.lasting_copies(&blocks[roots.len()..]).await);
     let mut blocks_by_copies = [0; 4];
     counts.iter().for_each(|&count| blocks_by_copies[count.min(3)] += 1);
 

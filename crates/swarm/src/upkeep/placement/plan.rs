@@ -84,7 +84,9 @@ impl Situation<'_> {
 
     /// Whether a copy that is due might be made once a suspect has been cleared.
     pub fn is_hindered_by_suspicion(&self) -> bool {
-        self.is_short() && self.ranked().any(|machine| self.roster.suspects().contains(&machine))
+        let is_suspected = |machine| self.roster.suspects().contains(&machine);
+        (self.is_short() && self.ranked().any(is_suspected))
+            || (self.is_short_of_protection() && self.protectors().any(is_suspected))
     }
 
     /// On different computers.
@@ -125,14 +127,14 @@ impl Situation<'_> {
     }
 
     fn protecting(&self, passed_over: &[MachineId]) -> Option<(MachineId, Standing)> {
+        self.is_short_of_protection().then_some(())?;
         let standing = |machine| self.record.copy_on(machine).map(|copy| copy.standing);
-        let candidates = self.ranked().filter(|&machine| {
+        let candidates = self.protectors().filter(|&machine| {
             self.is_willing(machine, passed_over)
                 && !standing(machine).is_some_and(|it| it.protected)
         });
         // A copy that cannot be counted is better than none.
-        let machine = candidates.min_by_key(|it| !self.roster.is_holder(*it));
-        let machine = machine.filter(|_| self.is_short_of_protection())?;
+        let machine = candidates.min_by_key(|it| !self.roster.is_holder(*it))?;
         let class = standing(machine).map_or(class_at(self.kept().count()), |it| it.class);
         Some((machine, Standing { class, protected: true }))
     }
@@ -219,6 +221,10 @@ impl Situation<'_> {
 
     fn ranked(&self) -> impl Iterator<Item = MachineId> {
         self.roster.ranked(Slot::of(self.id)).map(|member| member.id)
+    }
+
+    fn protectors(&self) -> impl Iterator<Item = MachineId> {
+        self.roster.ranked_with_holders(Slot::of(self.id)).map(|member| member.id)
     }
 
     fn rank(&self, machine: MachineId) -> usize {

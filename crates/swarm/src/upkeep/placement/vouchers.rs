@@ -60,5 +60,5 @@ pub fn archivers_before(
     me: MachineId,
     id: BlockId,
 ) -> impl Iterator<Item = &Member> {
-    roster.ranked(Slot::of(id)).take_while(move |member| member.id != me)
+    roster.ranked_with_holders(Slot::of(id)).take_while(move |member| member.id != me)
 }

@@ -520,3 +520,20 @@ fn unarchived_copies_on_virtual_machines_of_unknown_computers_are_not_counted() 
     }
     assert_eq!(ids(0..100).map(|id| office.standings(id).len()).min(), Some(3));
 }
+
+#[test]
+fn y2_nor_do_any_number_of_them_keep_the_lasting_machines_from_holding_those() {
+    let mut office = Office::of(40);
+    office.members[7..].iter_mut().for_each(|it| it.disk = rushes_office::guest(it.disk));
+    office.publish_roster();
+    office.write(1, 0..100, PROTECTED);
+    office.machines.retain(|id, _| id.0 <= 7);
+    let protected = |id| {
+        office
+            .machines
+            .values()
+            .filter(move |it| it.held.get(&id).is_some_and(|it| it.standing.protected))
+            .count()
+    };
+    assert_eq!(ids(0..100).map(protected).min(), Some(4));
+}
