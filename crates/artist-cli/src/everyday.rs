@@ -15,8 +15,8 @@ use serde::de::DeserializeOwned;
 
 use crate::resolve::resolve;
 use crate::session::{Link, Session, all_sent};
-use crate::show;
 use crate::usage::{Paths, measure, show_usage};
+use crate::{hash_lists, show};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -246,11 +246,11 @@ impl Command {
                     target.link_beside(session).iter().chain([session]).try_for_each(sync)?;
                     // Its source may be wiped next.
                     if archived {
-                        for path in session.status()?.never_sent {
-                            rushes_terminal::complain(&rushes_terminal::inert(&show::never_sent(
-                                &path,
-                            )));
+                        let never_sent = session.status()?.never_sent;
+                        for path in &never_sent {
+                            rushes_terminal::complain(&inert(&show::never_sent(path)));
                         }
+                        hash_lists::require_unlisted(&session.path, &never_sent)?;
                     }
                     Ok(())
                 },

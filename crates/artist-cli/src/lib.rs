@@ -7,6 +7,7 @@ mod doctor;
 mod estimate;
 mod everyday;
 mod export;
+mod hash_lists;
 mod import;
 mod live;
 mod manual;

@@ -138,6 +138,16 @@ fn x5_whoever_copies_a_card_in_hears_which_of_its_files_stay_behind() {
         assert!(!said.contains("Everything saved here"), "{said}");
     }
     assert_eq!(a.shell(&format!("{RUSHES} sync --archived p/A002 2>&1")), "");
+
+    a.write("p/A001/ascmhl/1.mhl", "<pattern>Thumbs.db</pattern><path>Clips/c001.mov</path>");
+    a.rushes(&["sync", "--archived", "p/A001"]);
+    a.write("p/A001/ascmhl/2.mhl", "<path>Clips/Thumbs.db</path>");
+    for (path, why) in
+        [("p/A001", "names Thumbs.db"), ("p/A001/Clips", "2.mhl"), ("p/A003", "does not exist")]
+    {
+        let said = a.rushes_fails(&["sync", "--archived", path]);
+        assert!(said.contains(why), "{said}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ pub(super) mod lacking;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use rushes_drive::Drive;
 use rushes_format::BlockId;
 use rushes_ledger::{DrivePath, FileId, Located, Query};
@@ -67,7 +67,12 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     follow::vouch_for(context.parts, FileId::ROOT).await;
     let mut lost = Vec::new();
     if archived {
+        // What was saved there may be anywhere, if a colleague has renamed it or renames it meanwhile.
+        let named = async || context.stat(&context.path).await.map(|it| it.map(|(_, file)| file));
+        let before = named().await?;
+        ensure!(before.is_some(), "it does not exist; if it was renamed, give its new path");
         wait_for_archive(context).await;
+        ensure!(named().await? == before, "it has just been renamed or replaced; sync it again");
         lost.extend(lacking::complaints(context).await?);
     }
     let emptied =
