@@ -35,6 +35,7 @@ mod view;
 
 pub use api::*;
 pub use calls::awaiting::{Delivery, Subject};
+pub use calls::databases::logs::InterruptedLog;
 pub use calls::markers::holds_manifests;
 pub use calls::recordings::LIVE_XATTR;
 pub use changes::{Backlog, Change, CommittedChange, Line, ShownChange, What};
@@ -43,5 +44,6 @@ pub use drive::Drive;
 pub use hub::ahead::Extent;
 pub use hub::frozen::SNAPSHOTS_NAME;
 pub use notices::REFUSAL;
+pub use rushes_programs::sqlite;
 pub use state::read_only::side_name;
 pub use unsent::UnsentSave;

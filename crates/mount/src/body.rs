@@ -47,6 +47,8 @@ pub(crate) struct OpenDraft {
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
     pub as_journal: Mutex<AsJournal>,
+    /// Where the kernel may take it to end, since its length changed without the kernel's knowing.
+    pub former_ends: Mutex<Vec<u64>>,
 }
 
 impl OpenDraft {
@@ -63,7 +65,16 @@ impl OpenDraft {
             stale_pages: Mutex::default(),
             filling: Arc::default(),
             as_journal: Mutex::default(),
+            former_ends: Mutex::default(),
         }
+    }
+
+    pub fn note_former_end(&self, end: u64) {
+        /// The kernel has only one, which is among the latest.
+        const MAX_FORMER_ENDS: usize = 64;
+        let mut ends = self.former_ends.lock();
+        ends.truncate(MAX_FORMER_ENDS - 1);
+        ends.insert(0, end);
     }
 
     /// The version that has the same bytes now, if one does.

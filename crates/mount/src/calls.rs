@@ -64,21 +64,31 @@ pub(crate) fn bytes_being_written(thread: u32, first_part: u64) -> Option<u64> {
 }
 
 /// Linux ends a call early at the process's limit of file size, and at memory that it cannot read.
-#[allow(unsafe_code)]
 fn is_sent_whole(thread: u32, buffers: &[[u64; 2]]) -> Option<bool> {
     let limits = std::fs::read_to_string(format!("/proc/{thread}/limits")).ok()?;
     let limit = limits.lines().find_map(|it| it.strip_prefix("Max file size"))?;
-    let has_its_end = |[start, len]: &[u64; 2]| {
-        let mut byte = 0_u8;
-        let here = libc::iovec { iov_base: (&raw mut byte).cast(), iov_len: 1 };
-        let there = libc::iovec { iov_base: start.wrapping_add(len - 1) as *mut _, iov_len: 1 };
-        // SAFETY: only `byte` is written, and the kernel checks the other process's address.
-        unsafe { libc::process_vm_readv(thread.cast_signed(), &here, 1, &there, 1, 0) == 1 }
+    let page = rustix::param::page_size() as u64;
+    let pages_of = |&[start, len]: &[u64; 2]| {
+        let last = start.saturating_add(len.min(MAX_CALL_BYTES) - 1);
+        (start / page..=last / page).map(move |it| it * page)
     };
+    let pages = Vec::from_iter(buffers.iter().filter(|it| it[1] > 0).flat_map(pages_of));
     Some(
         limit.trim_start().starts_with("unlimited")
-            && buffers.iter().filter(|it| it[1] > 0).all(has_its_end),
+            && pages.chunks(libc::UIO_MAXIOV as usize).all(|it| are_readable(thread, it)),
     )
+}
+
+#[allow(unsafe_code)]
+fn are_readable(thread: u32, addresses: &[u64]) -> bool {
+    let mut bytes = vec![0_u8; addresses.len()];
+    let here = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    let byte_at = |it: &u64| libc::iovec { iov_base: *it as *mut _, iov_len: 1 };
+    let there = Vec::from_iter(addresses.iter().map(byte_at));
+    let (thread, count) = (thread.cast_signed(), there.len() as _);
+    // SAFETY: only `bytes` is written, and the kernel checks the other process's addresses.
+    let read = unsafe { libc::process_vm_readv(thread, &here, 1, there.as_ptr(), count, 0) };
+    read.cast_unsigned() == bytes.len()
 }
 
 /// The address and length of each.

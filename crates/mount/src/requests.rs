@@ -216,7 +216,8 @@ impl Filesystem for Requests {
         }
         self.run(request, async move |volume| {
             let began = std::time::Instant::now();
-            let found = match volume.look_up(sender, folder, &name).await {
+            let found = volume.look_up(sender, folder, &name).await;
+            let found = match volume.as_source(sender, found).await {
                 // For a folder on the way, Samba reports any other error as a path that does not exist.
                 Err(Errno::EIO) if volume.is_samba(sender).await => Err(Errno::EACCES),
                 found => found,
@@ -239,7 +240,7 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            let found = volume.attributes_for(sender, inode).await;
+            let found = volume.as_source(sender, volume.attributes_for(sender, inode).await).await;
             let found = match handle {
                 Some(handle) if volume.note_if_lost(sender, handle).await => Err(Errno::EIO),
                 _ => found,
@@ -279,7 +280,8 @@ impl Filesystem for Requests {
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.access(sender, inode, wanted.bits()).await)
+            let allowed = volume.access(sender, inode, wanted.bits()).await;
+            answer!(reply, volume.as_source(sender, allowed).await)
         });
     }
 
@@ -442,7 +444,10 @@ impl Filesystem for Requests {
         let open = async move |volume: Arc<Volume>| {
             volume.await_sambas_closes(sender, inode).await;
             let opened = volume.open(sender, inode, flags.0).await;
-            let opened = if is_change { volume.explained((inode, None), opened) } else { opened };
+            let opened = match is_change {
+                true => volume.explained((inode, None), opened),
+                false => volume.as_source(sender, opened).await,
+            };
             answer!(reply, opened, (handle, flags) => match volume.backing_for(handle) {
                 Some(backing) => backing.answer(reply, handle, flags),
                 None => reply.opened(handle, flags),
@@ -515,9 +520,10 @@ impl Filesystem for Requests {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        let thread = request.pid();
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            let found = unless_doomed(thread, volume.seek(handle, offset, whence)).await;
+            let found = unless_doomed(sender.thread, volume.seek(handle, offset, whence)).await;
+            let found = volume.as_source(sender, found).await;
             answer!(reply, found, offset => reply.offset(offset));
         });
     }
@@ -539,12 +545,16 @@ impl Filesystem for Requests {
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
         let (volume, len) = (self.volume.clone(), data.len() as u32);
         let at = (!appends).then_some(offset);
+        let new_log = sqlite::salt_of_new_log(offset, data);
         let mut ready = Box::pin({
             let volume = volume.clone();
             async move {
                 let not_leaving = volume.changes.clone().read_owned().await;
                 if let Some(sender) = sender.filter(|_| appends) {
-                    volume.require_append(sender, handle, offset).await?;
+                    volume.require_append(sender, handle, offset, len.into()).await?;
+                }
+                if new_log.is_some() {
+                    volume.save_before_log_restarts(handle, new_log).await;
                 }
                 Ok((volume.prepare_write(sender, handle, at, len.into()).await?, not_leaving))
             }
@@ -688,7 +698,7 @@ impl Filesystem for Requests {
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            let opened = volume.open_folder(sender, inode).await;
+            let opened = volume.as_source(sender, volume.open_folder(sender, inode).await).await;
             answer!(reply, opened, handle => reply.opened(handle, FopenFlags::empty()));
         });
     }
@@ -706,7 +716,8 @@ impl Filesystem for Requests {
             if offset == 0 {
                 volume.note_listing(sender, inode).await;
             }
-            answer!(reply, volume.list(sender, inode, handle, offset as usize, &mut reply).await);
+            let listed = volume.list(sender, inode, handle, offset as usize, &mut reply).await;
+            answer!(reply, volume.as_source(sender, listed).await);
         });
     }
 
@@ -758,15 +769,17 @@ impl Filesystem for Requests {
             let value = match name == RESTART_XATTR {
                 true if is_resent => Ok(Vec::new()),
                 true => Ok(volume.restart_for(sender).await.into()),
-                false => volume.xattr(inode, &name).await,
+                false => volume.as_source(sender, volume.xattr(inode, &name).await).await,
             };
             send_xattr(reply, size, value)
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, size: u32, reply: ReplyXattr) {
+        let sender = sender(request);
         self.run(request, async move |volume| {
-            send_xattr(reply, size, volume.xattr_names(inode).await)
+            let names = volume.as_source(sender, volume.xattr_names(inode).await).await;
+            send_xattr(reply, size, names)
         });
     }
 

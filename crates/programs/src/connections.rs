@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::ProcessId;
-use crate::sqlite::{self, JournalFile, Log, Patch, SuperJournal};
+use crate::sqlite::{self, JournalFile, Log, LogPosition, Patch, SuperJournal};
 
 /// One matters only until its transaction's journals go, a moment later.
 const MAX_SUPER_JOURNALS: usize = 4096;
@@ -106,6 +106,11 @@ impl Progress {
     /// Leaves an `fsync` for its transaction's commit to save, unless an earlier one is still unsaved.
     pub fn defer(&mut self, transaction: u32) -> bool {
         *self.deferred.get_or_insert(transaction) == transaction
+    }
+
+    /// The last commit in the log, if the last moment was one of a log.
+    pub fn log_position(&self, adds: Journalled) -> Option<LogPosition> {
+        self.log.position().filter(|_| matches!(adds, Journalled::Commits(_)))
     }
 
     pub fn note_saved(&mut self, adds: Journalled) {

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 /// In the database. Nothing else locks just these, so a lock within them marks a connection.
 pub const LOCK_BYTES: RangeInclusive<u64> = 0x4000_0000..=0x4000_01ff;
 /// In the `-shm` file: held for a writing transaction.
@@ -190,7 +192,46 @@ pub struct Log {
     pub patch: Patch,
 }
 
+/// Which logs can be applied to a database's last save after a crash. Any other may be older than
+/// that save, as a power cut can leave it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogReach {
+    /// The last commit that the save has from a log.
+    pub saved: Option<LogPosition>,
+    /// The salt of the latest log, which began when all earlier commits had been saved.
+    pub latest: Option<[u32; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub salt: [u32; 2],
+    pub offset: u64,
+}
+
+impl LogReach {
+    /// Whether a log that ends with this commit goes on from the save.
+    pub fn is_passed_by(&self, last: LogPosition) -> bool {
+        match self.saved.filter(|it| it.salt == last.salt) {
+            Some(saved) => last.offset > saved.offset,
+            None => self.latest == Some(last.salt),
+        }
+    }
+}
+
+/// For a write that starts a log, perhaps over an earlier one.
+pub fn salt_of_new_log(offset: u64, data: &[u8]) -> Option<[u32; 2]> {
+    let is_header = offset == 0 && data.len() as u64 == LOG_HEADER_BYTES && is_log_header(data);
+    is_header.then(|| pair(data, 16))
+}
+
 impl Log {
+    /// That of its last commit.
+    pub fn position(&self) -> Option<LogPosition> {
+        self.last_commit
+            .as_ref()
+            .map(|(offset, _)| LogPosition { salt: self.salt(), offset: *offset })
+    }
+
     /// It changes whenever the log starts again. There must be a commit.
     pub fn salt(&self) -> [u32; 2] {
         pair(&self.header, 16)

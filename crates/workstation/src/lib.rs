@@ -19,6 +19,7 @@ mod gathering;
 mod gossip_key;
 mod handle;
 mod holds;
+mod interrupted_logs;
 mod journal;
 mod lifecycle;
 mod local;

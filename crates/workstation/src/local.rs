@@ -111,6 +111,7 @@ impl Local {
     ) -> anyhow::Result<()> {
         let queued = || self.peek(|drive| BTreeSet::from_iter(drive.snapshots()));
         let lost = self.staged.expect(queued().union(also_kept).copied());
+        let replayed = self.replay_interrupted_logs();
         for ticket in self.with_drive(|drive, now| drive.recover_drafts(now)) {
             let draft = self.staged.staging.recover(ticket.draft.0);
             let content =
@@ -125,6 +126,9 @@ impl Local {
                 content => content?,
             };
             self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
+        }
+        for id in replayed {
+            self.with_drive(|drive, now| drive.settle_prepared(now, id, Some(true)));
         }
         for id in lost {
             let (source, problem) = (Source::Snapshot(id), "the disk has lost its record");

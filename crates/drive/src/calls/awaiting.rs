@@ -6,7 +6,7 @@ use rushes_ledger::{FileId, OpId, Place, Spot};
 use rushes_programs::is_backup_place;
 
 use crate::state::queue::{Action, Op, Turn};
-use crate::{Drive, NodeId, Now};
+use crate::{DraftId, Drive, NodeId, Now};
 
 /// Only moves to another project are looked up there, and Linux lets a mount make one at a time.
 const MAX_LATELY_REFUSED: usize = 4096;
@@ -109,9 +109,11 @@ impl Drive {
             let may_go_on = draft.mark.as_ref().is_some_and(|it| {
                 it.is_doubtful && !(draft.is_new() && it.saved.content.size() == 0)
             });
-            let is_doubtful = (may_go_on && !self.settings.is_ephemeral)
-                || self.drafts.doubted_until(draft).is_some();
-            if !is_doubtful && !self.judge().awaits_child(draft) {
+            if self.drafts.doubted_until(draft).is_some() {
+                self.send_before_sambas_answer(now, id);
+            } else if (!may_go_on || self.settings.is_ephemeral)
+                && !self.judge().awaits_child(draft)
+            {
                 self.send_mark(now, id);
             }
         }
@@ -119,6 +121,17 @@ impl Drive {
         let by_id = self.queue.index.files.last(&shown.file).filter(|_| shown.is_folder());
         let turns = [self.queue.index.names.last(&shown.place.spot()), by_id].into_iter();
         turns.flatten().filter(|it| self.may_go_at_once(&self.queue.ops[it])).collect()
+    }
+
+    /// Only that answer shows whether a client asked for the `close`, so the save may have to be put
+    /// back. A bare emptying stays here, as its client may open the file again to fill it.
+    fn send_before_sambas_answer(&mut self, now: Now, id: DraftId) {
+        let draft = &self.drafts.all[&id];
+        if draft.mark.is_some() && self.judge().emptying_client(id).is_none() {
+            let saved = self.shown_before(&draft.place.spot(), Turn::MAX).and_then(|it| it.saved);
+            self.keep_replaced(id, saved.map(|it| it.content));
+            self.send_mark(now, id);
+        }
     }
 
     /// Whatever may be only half of a save keeps its delay: a scratch file, a move to a backup's

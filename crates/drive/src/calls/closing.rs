@@ -12,6 +12,9 @@ const SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 
 impl Drive {
     pub fn flush(&mut self, now: Now, by: HandleId, flush: Flush) -> Option<SnapshotTicket> {
+        if flush.ending == Ending::Disconnected {
+            self.put_back_if_sent_unanswered(now, by);
+        }
         if flush.ending != Ending::None {
             self.take_back_doubtful_close(now, by, Some(flush.process));
             // An emptying that was answered stays, though its client may have meant to go on.
@@ -47,6 +50,19 @@ impl Drive {
         if draft.mark.is_some() && draft.live.marked_by == Some(by) {
             self.leave_to_a_person(id);
         }
+        self.put_back_if_sent_unanswered(now, by);
+    }
+
+    /// A machine that waits for the hub sends a client's replacement before Samba can answer for it.
+    fn put_back_if_sent_unanswered(&mut self, now: Now, by: HandleId) {
+        let Some(handle) = self.drafts.handles.get(&by) else { return };
+        let draft = &self.drafts.all[&handle.draft];
+        if handle.doubted_until.is_some()
+            && draft.mark.is_none()
+            && draft.live.marked_by == Some(by)
+        {
+            self.put_back_replaced(now, handle.draft);
+        }
     }
 
     /// For `fsync`, and before `unlock` through a writing handle.
@@ -57,11 +73,22 @@ impl Drive {
         if handle.unsaved.cut.take_if(|it| *it != Cut::Opener && *it != Cut::Child).is_some() {
             self.drafts.all.edit_volatile(&id)?.live.killed = None;
         }
+        if self.judge().is_replacing(by) {
+            let saved = self.shown_as(self.drafts.all[&id].node).and_then(|it| it.saved);
+            self.keep_replaced(id, saved.map(|it| it.content));
+        }
         let ticket = self.save(now, by, Occasion::Send);
         if ticket.is_none() {
             self.send_mark(now, id);
         }
         ticket
+    }
+
+    /// If the handle's database has been written with no journal since its last save, the id of its
+    /// next. Only its connection knows when that is a whole transaction.
+    pub fn awaited_transaction(&self, by: HandleId) -> Option<OpId> {
+        let draft = &self.drafts.all[&self.drafts.handles.get(&by)?.draft];
+        draft.may_hold_commits.then_some(draft.next_save)
     }
 
     pub fn release(&mut self, now: Now, by: HandleId) -> Option<SnapshotTicket> {
@@ -142,6 +169,7 @@ impl Drive {
                     if part == Part::Whole {
                         self.check_for_lost_stores(id, by);
                     }
+                    self.forget_log_unless_database(id);
                     let is_growing =
                         occasion == Occasion::Send && !has_gone && content != Content::Empty;
                     self.mark(now, (id, part), content, saved, run.map(|it| (it, is_growing)));
@@ -244,6 +272,7 @@ impl Drive {
             self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
             self.judge_mut().drop_ground(id);
             self.drop_prepared(id);
+            self.keep_replaced(id, None);
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
         }

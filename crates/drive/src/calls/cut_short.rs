@@ -7,7 +7,7 @@ use rushes_ledger::{Base, Name, OpId, Place, Purpose, SaveKind};
 use rushes_programs::{Attachment, Shown, spot_of};
 
 use crate::state::queue::{Action, Filling, Put};
-use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId};
+use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId, Saved};
 
 impl Drive {
     pub(super) fn note_cut_short(&mut self, now: Now, id: DraftId, writer: ProcessId, cause: &str) {
@@ -38,22 +38,64 @@ impl Drive {
             let has_synced = std::mem::take(&mut handle.may_have_saved_half);
             if handle.unsaved.is_replacing {
                 handle.unsaved.has_failed_read = true;
-                cut.push((handle.draft, "stays at its last save"));
+                cut.push((handle.draft, false));
             } else if has_synced && !handle.is_closed {
-                // That save was confirmed, and may well be whole.
-                cut.push((
-                    handle.draft,
-                    "may be unfinished, and what it held is in `rushes history`",
-                ));
+                cut.push((handle.draft, true));
             }
         }
-        for (id, fate) in cut {
+        for (id, was_sent) in cut {
+            let fate = match was_sent {
+                false => "stays at its last save",
+                true if self.put_back_replaced(now, id) => {
+                    "has its last save again, and the new content is a side of a conflict"
+                }
+                true => "may be unfinished, and what it held is in `rushes history`",
+            };
             let cause =
                 "the program that was replacing it could not read another file on the drive";
             if let Some(place) = self.place_of_work(id) {
                 self.tell(now, self.path_to(&place), format!("{fate}: {cause}"));
             }
         }
+    }
+
+    /// Call it before a replacement is sent that may yet prove to be half of one.
+    pub(super) fn keep_replaced(&mut self, id: DraftId, content: Option<Content>) {
+        if content.is_none() && self.drafts.all[&id].replaced.is_none() {
+            return;
+        }
+        content.iter().for_each(|it| self.queue.uploads.hold(it));
+        let draft = self.drafts.all.edit(&id).expect("it was found");
+        let former = std::mem::replace(&mut draft.replaced, content);
+        former.iter().for_each(|it| self.queue.uploads.let_go(it));
+    }
+
+    /// What was sent may have been confirmed to its program, and may be half a file. So it becomes the
+    /// side of a conflict, in which the file is what it was before. False if that is no longer known,
+    /// or the file has been saved by another since.
+    pub(super) fn put_back_replaced(&mut self, now: Now, id: DraftId) -> bool {
+        self.send_mark(now, id);
+        let draft = &self.drafts.all[&id];
+        let shown = self.shown_as(draft.node).filter(|_| !draft.is_detached());
+        let (Some(shown), Some(former)) = (shown, draft.replaced.clone()) else { return false };
+        let is_own = |it: &Saved| Some(it.version) == draft.basis.base.version();
+        let Some(sent) = shown.saved.clone().filter(is_own) else { return false };
+        let mut last = sent.version;
+        self.observing(now.wall_ns, vec![shown.place.clone()], |drive| {
+            for (content, base) in [(former, sent.version), (sent.content, OpId::UNCONFIRMED)] {
+                let (node, attributes) = (shown.node, shown.attributes.clone());
+                let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
+                let put = Put::creation(shown.place.clone(), filling, Some(SaveKind::Ordinary));
+                let put = Put { base: Base::Edited(base), is_creation: false, ..put };
+                let op = drive.new_op(now, shown.file, Action::Put(put));
+                last = op.id;
+                drive.queue.push(op);
+            }
+        });
+        self.attach(id, last);
+        self.drafts.all.edit_volatile(&id).expect("it was found").live.grown_from = Some(last);
+        self.keep_replaced(id, None);
+        true
     }
 
     /// After [`Self::note_attempt`], if what the disk has refused was being written back from a mapping.

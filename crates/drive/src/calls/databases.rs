@@ -5,6 +5,7 @@
 //! that it belongs to does. Every version of a database is then whole, and needs no journal.
 
 mod foreign;
+pub(crate) mod logs;
 mod prepared;
 mod queued;
 mod read_only;

@@ -23,18 +23,22 @@ fn e36_a_failed_read_cuts_short_only_its_own_processs_replacements() {
 
 /// A copy with `O_SYNC` and a program that syncs a whole save make the same calls.
 #[test]
-fn limit_e36_a_replacement_that_was_synced_before_the_failure_stays_and_its_writer_is_told() {
-    for (content, is_closed) in [("part", false), ("whole", false), ("whole", true)] {
-        let ((hub, mut a, _b), writer) = (pair_with_file(), process());
+fn e36_a_replacement_that_was_synced_before_the_failure_becomes_a_side() {
+    for (is_sent, is_closed) in [(false, false), (true, false), (true, true)] {
+        let ((hub, mut a, mut b), writer) = (pair_with_file(), process());
         let opened = a.open_empty(&writer, "p/f").unwrap();
-        a.put(&opened, content);
+        a.put(&opened, "part");
         a.fsync(&opened);
+        is_sent.then(|| a.sync());
         is_closed.then(|| a.flush(&writer, &opened, false));
         assert_eq!(a.drive.has_open_replacements(), !is_closed);
         a.drive.note_failed_read(a.now(), &[writer.process]);
         a.close(&writer, &opened);
         a.sync();
-        assert_eq!(hub.history("p/f"), ["v1", content]);
-        assert_eq!(a.was_told("may be unfinished"), !is_closed);
+        b.sync();
+        assert_eq!([a.peek("p/f"), b.peek("p/f")], [if is_closed { "part" } else { "v1" }; 2]);
+        let history = ["v1", "part", "v1", "side:part"];
+        assert_eq!(hub.history("p/f"), history[..if is_closed { 2 } else { 4 }]);
+        assert_eq!(a.was_told("could not read"), !is_closed);
     }
 }

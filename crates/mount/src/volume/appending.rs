@@ -30,15 +30,21 @@ impl Volume {
         sender: Sender,
         handle: FileHandle,
         offset: u64,
+        len: u64,
     ) -> Result<()> {
         let handle = self.handle(handle)?;
         let draft = &handle.writer()?.draft;
         if offset == draft.bytes.len() {
             return Ok(());
         }
-        let may_be_older_end = draft.is_shared.load(Ordering::SeqCst)
+        let (ends, is_shared) =
+            (draft.former_ends.lock().clone(), draft.is_shared.load(Ordering::SeqCst));
+        // Another writer may have moved a former end on, and an earlier process's are not known.
+        let may_be_older_end = ends.contains(&offset)
+            || (is_shared && (!ends.is_empty() || self.is_inherited(handle.number)))
             || self.inodes.lock().get(handle.inode)?.may_end_elsewhere;
         if !look(move || declines_to_append(sender.thread)).await.unwrap_or(!may_be_older_end) {
+            draft.note_former_end(offset + len);
             return Ok(());
         }
         let reason = "it is open to append, and `RWF_NOAPPEND` is not supported; open it again without `O_APPEND`";
@@ -64,7 +70,6 @@ impl Volume {
             }
         };
         if has_moved {
-            self.note_moved_end(handle.inode);
             self.kernel().drop_pages(handle.inode).await;
         }
         has_moved
@@ -109,6 +114,7 @@ impl Volume {
 
     fn start_over(&self, draft: &OpenDraft, newest: &Saved) -> bool {
         let Ok(bytes) = self.workstation.bytes_of(&newest.content) else { return false };
+        draft.note_former_end(draft.bytes.len());
         let revision = draft.bytes.start_over(draft.bytes.revision(), &bytes);
         revision.inspect(|it| *draft.equal_to.lock() = Some((newest.version, *it))).is_some()
     }

@@ -51,6 +51,9 @@ impl Volume {
         let mut turn = Turn { _changing: draft.changing.lock(), draft: &draft.bytes, aside: None };
         if draft.is_shared.load(Ordering::SeqCst) {
             let touch = touch(draft.bytes.len());
+            if touch == Touch::Emptying {
+                draft.note_former_end(0);
+            }
             let (copies, also) = self.workstation.with_drive(|drive, _| {
                 let routing = drive.judge_mut().route_change(writer.id, touch);
                 (self.hold_all(routing.copies), routing.also)
@@ -77,6 +80,7 @@ impl Volume {
             // Without its copy it is not kept as unfinished, and its author is told so.
             self.make_copies(copies).map_err(disk_errno).ok();
             let bytes = back_to.and_then(Held::snapshot).map_err(disk_errno).ok();
+            draft.note_former_end(draft.bytes.len());
             let restarted =
                 bytes.and_then(|it| draft.bytes.start_over(draft.bytes.revision(), &it));
             if restarted.is_none() {

@@ -174,6 +174,9 @@ impl Volume {
         }
         match (changes.size, handle) {
             (Some(size), Some(handle)) => {
+                if size == 0 {
+                    self.save_before_log_restarts(handle, None).await;
+                }
                 self.truncate(sender, handle, size).await?;
                 if size == 0 {
                     self.save_ended_transaction(handle).await?;

@@ -250,6 +250,8 @@ impl Volume {
         let is_journal = file.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name);
         let database = is_journal.then(|| self.database_with_journal(file.node, 1)).flatten();
         if !self.waits_for_commits() {
+            // The next start applies it, if this process dies before the save.
+            database.and(file.writer.as_ref()).inspect(|it| it.draft.bytes.spool_held());
             self.save_soon(database);
             return false;
         }
@@ -257,6 +259,24 @@ impl Volume {
             let is_header = is_commit_header(data);
             it.has_commit_header.swap(is_header, Ordering::Relaxed) || is_header
         })
+    }
+
+    /// Before what may be a log is emptied, or gets a header with a new salt. Its commits are then only
+    /// in the database's draft, whose unsynced bytes no start could trust.
+    pub async fn save_before_log_restarts(&self, log: FileHandle, salt: Option<[u32; 2]>) {
+        let Ok(log) = self.handle(log) else { return };
+        let is_journal = log.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name);
+        let node = is_journal.then(|| self.database_with_journal(log.node, 1)).flatten();
+        let Some(connection) = node.and_then(|it| self.connection(it, Some(log.opener))) else {
+            return;
+        };
+        // The next `fsync` or `close` meets the same failure, and reports it.
+        if self.save_database(&connection).await.is_ok()
+            && let Some((salt, writer)) = salt.zip(connection.writer.as_ref())
+        {
+            self.workstation.with_drive(|drive, _| drive.note_new_log(writer.draft.id, salt));
+            self.durable().await.ok();
+        }
     }
 
     /// The write may have completed a commit. Unless that is synced, no later call could fail it.
@@ -493,6 +513,9 @@ fn hand_over(
     let saved = drive.stat(now, handle.node).ok().and_then(|stat| stat.saved);
     let version = saved.filter(|it| it.content == content).map(|it| it.version);
     drive.note_database_saved(handle.node, version);
+    if let Some(last) = progress.log_position(adds) {
+        drive.note_log_saved(writer.draft.id, last);
+    }
     if let (Some(version), Journalled::Nothing) = (version, adds) {
         *writer.draft.equal_to.lock() = Some((version, revision));
     }

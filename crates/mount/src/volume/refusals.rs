@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
+use rushes_drive::ProcessId;
 use rushes_ledger::Name;
 
 use super::Volume;
@@ -34,6 +35,15 @@ struct RefusedName {
 }
 
 impl Volume {
+    /// For a request that looks at the drive. If it cannot be answered, whatever its program is
+    /// replacing may lack something, as after a read that fails.
+    pub async fn as_source<T>(&self, sender: Sender, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|it| *it == Errno::EIO) {
+            self.note_failed_read(sender, ProcessId::default()).await;
+        }
+        result
+    }
+
     /// For a refusal whose reason only its caller knows.
     pub fn refuse(&self, subject: Subject, errno: Errno, reason: &'static str) -> Errno {
         self.note_refusal(subject, Some(reason));

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
 use rushes_drive::{Drive, Ending, HandleId, Hold, NodeId, Now, SnapshotTicket, Subject};
+use rushes_ledger::OpId;
 use rushes_workstation::Gathered;
+use tokio::time::{sleep, timeout};
 
 use super::locks::Unlocking;
 use super::{Handle, Locked, Volume, Writer};
@@ -15,7 +17,7 @@ use crate::body::{OpenDraft, unreadable};
 use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
 use crate::lock_table::Lock;
-use crate::process::{Closer, Sender};
+use crate::process::{Closer, Sender, unless_doomed};
 use crate::smb_answers::Answer;
 use crate::takeover::Entry;
 
@@ -23,6 +25,9 @@ use crate::takeover::Entry;
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
 
 const MAX_CLOSE_TIME: Duration = Duration::from_secs(3600);
+
+const MAX_WAIT_FOR_TRANSACTION: Duration = Duration::from_secs(5);
+const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Volume {
     /// One `close` of one descriptor, of which an open file may have many.
@@ -70,7 +75,9 @@ impl Volume {
         let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
         // A client that has gone hears nothing, and one that only seems to have must not hear "saved".
-        if flush.ending == Ending::Disconnected {
+        let ends_failed_copy = !matches!(flush.hold, Hold::Descriptor | Hold::Unknown)
+            && self.judge(|it, _| it.has_failed_source(writer.id));
+        if flush.ending == Ending::Disconnected || ends_failed_copy {
             saved = saved.and(self.require_whole(writer));
         }
         saved = saved.and(self.durable().await);
@@ -135,9 +142,27 @@ impl Volume {
                     continue;
                 }
             }
-            self.publish(&other).await?;
+            let mut awaited = None;
+            let save = |drive: &mut Drive, now| {
+                awaited = drive.awaited_transaction(writer.id);
+                awaited.is_none().then(|| drive.sync(now, writer.id))?
+            };
+            self.save(&other, save).await?;
+            if awaited.is_some() {
+                unless_doomed(sender.thread, self.await_transaction(writer, awaited)).await?;
+            }
         }
         self.durable().await
+    }
+
+    /// With no journal, nothing could take half a transaction out of a save.
+    async fn await_transaction(&self, writer: &Writer, save: Option<OpId>) -> Result<()> {
+        let saved = async {
+            while self.workstation.with_drive(|it, _| it.awaited_transaction(writer.id)) == save {
+                sleep(TRANSACTION_CHECK_INTERVAL).await;
+            }
+        };
+        timeout(MAX_WAIT_FOR_TRANSACTION, saved).await.map_err(|_| Errno::EBUSY)
     }
 
     fn require_whole(&self, writer: &Writer) -> Result<()> {
@@ -284,7 +309,7 @@ impl Volume {
             && inode.shows == Shows::Draft(draft.id)
         {
             inode.attributes.size = draft.bytes.len();
-            inode.may_end_elsewhere |= draft.is_shared.load(Ordering::SeqCst);
+            inode.may_end_elsewhere |= !draft.former_ends.lock().is_empty();
             let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
             inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
         }

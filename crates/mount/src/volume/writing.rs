@@ -103,14 +103,27 @@ impl Volume {
             }
             return written;
         };
-        let due = match begun {
-            Some((_, due)) => Some(due),
-            None => look(move || bytes_being_written(sender.thread, len.into())).await,
-        };
-        match due.unwrap_or(0).saturating_sub(len.into()) {
-            0 => self.sync_write(sender, number).await?,
-            rest => *writer.synchronous_call.lock() = Some((sender.thread, rest)),
+        let due = look(move || {
+            // A call that ended early has been followed by another, unless that is as long.
+            let goes_on = |due: &u64| bytes_being_written(sender.thread, u64::MAX) > Some(*due);
+            let rest = begun.map(|(_, due)| due).filter(goes_on);
+            rest.or_else(|| bytes_being_written(sender.thread, len.into()))
+        });
+        match due.await.unwrap_or(0).saturating_sub(len.into()) {
+            rest @ 1.. if self.keep_part(writer).await.is_ok() => {
+                *writer.synchronous_call.lock() = Some((sender.thread, rest))
+            }
+            _ => self.sync_write(sender, number).await?,
         }
         Ok(len)
+    }
+
+    /// Another thread can still take the buffer away, and so end the call with this part. After a
+    /// crash nothing shows whether it did, so the part is then a conflict.
+    async fn keep_part(&self, writer: &Writer) -> Result<()> {
+        let _saving = writer.draft.saving.lock().await;
+        let content = self.stage(&writer.draft).await?;
+        self.workstation.with_drive(|drive, _| drive.prepare_replacement(writer.draft.id, content));
+        self.durable().await
     }
 }

@@ -212,6 +212,12 @@ impl Judge {
         self.drafts().handles.get(&handle).is_some_and(|it| it.unsaved.is_cut_short())
     }
 
+    /// Whether that is because it is a replacement whose program could not read something.
+    pub fn has_failed_source(&self, handle: HandleId) -> bool {
+        let unsaved = self.drafts().handles.get(&handle).map(|it| &it.unsaved);
+        unsaved.is_some_and(|it| it.is_replacing && it.has_failed_read)
+    }
+
     /// Whether the handle has emptied its file, and not saved since.
     pub fn is_replacing(&self, handle: HandleId) -> bool {
         self.drafts().handles.get(&handle).is_some_and(|it| it.unsaved.is_replacing)

@@ -13,6 +13,7 @@ use rushes_rows::Table;
 use serde::{Deserialize, Serialize};
 
 use super::writers::{Handle, Unsaved};
+use crate::sqlite::LogReach;
 use crate::{Caller, Content, DraftId, HandleId, NodeId, ProcessId, Reach, Saved, Settings};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +61,12 @@ pub struct Draft {
     /// As in [`rushes_ledger::Submission`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub project: Option<FileId>,
+    /// What its replacement took the place of, if that was sent before it was known to be whole.
+    #[serde(skip)]
+    pub replaced: Option<Content>,
+    /// For a database with a write-ahead log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<Box<LogReach>>,
     #[serde(skip)]
     pub live: Live,
 }

@@ -150,27 +150,48 @@ END"
 }
 
 #[test]
-fn e36_a_failed_synchronous_copy_by_range_leaves_the_last_save_or_tells_its_owner() {
-    let (it, hero) = after_a_failed_synchronous_copy(
+fn e36_a_failed_synchronous_copy_by_range_leaves_the_last_save() {
+    let (it, _) = after_a_failed_synchronous_copy(
         "target = open_target()\nwhile os.copy_file_range(source, target, 1 << 30): pass",
     );
-    let saved = it.a.read("ad/synced.mov");
-    if saved != footage(3) {
-        assert!(hero.starts_with(&saved));
-        assert_told(&it.a, "version 1 in `rushes history`");
-    }
+    assert!(it.a.read("ad/synced.mov") == footage(3));
 }
 
 #[test]
-fn known_bug_e36_its_fragment_is_the_version_if_its_target_has_o_sync_but_its_owner_is_told() {
+fn e36_so_does_one_by_writes_and_what_those_had_confirmed_is_a_side() {
     let (it, hero) = after_a_failed_synchronous_copy(
         "part = os.read(source, 4096)
 target = open_target()
 while os.write(target, part): part = os.read(source, 1 << 20)",
     );
-    let saved = it.a.read("ad/synced.mov");
-    assert!((1..hero.len()).contains(&saved.len()) && hero.starts_with(&saved));
-    assert_told(&it.a, "version 1 in `rushes history`");
+    assert!(it.a.read("ad/synced.mov") == footage(3));
+    let side = it.a.json(&["conflicts", "ad/synced.mov"])[0]["sides"][0]["file"].take();
+    let side = std::fs::read(side.as_str().unwrap()).unwrap();
+    assert!((1..hero.len()).contains(&side.len()) && hero.starts_with(&side));
+}
+
+#[test]
+fn e36_so_does_a_program_that_cannot_list_or_find_its_source_and_its_close_fails() {
+    let (studio, a, b) = Studio::pair();
+    a.write("a/work/deep/shot", "picture");
+    share(&a, &b, ["p/listed", "p/found"]);
+    studio.go_offline(&b);
+    b.shell(
+        "python3 - <<'END'
+import os
+def fails(call, it):
+    try: call(it)
+    except OSError as error: return error.errno == 5
+for target, call, source in ('p/listed', os.listdir, 'a/work/deep'), ('p/found', os.stat, 'a/work/deep/shot'):
+    file = os.open(target, os.O_WRONLY | os.O_TRUNC)
+    os.write(file, b'half')
+    assert fails(call, source), source
+    assert fails(os.close, file), target
+END",
+    );
+    studio.go_online(&b);
+    sync(&b, &a);
+    assert_eq!(["p/listed", "p/found"].map(|it| a.text(it)), ["v1"; 2]);
 }
 
 #[test]

@@ -90,3 +90,27 @@ fn s17_a_connection_that_closes_saves_no_half_of_anothers_transaction_with_no_jo
         assert_eq!(saved[saved.len() - 2..], ["ok\nfirst,one", "ok\nwhole"]);
     }
 }
+
+#[test]
+fn u15_logged_commits_outlast_a_crash_even_just_after_the_log_has_started_again() {
+    let (studio, a, b) = Studio::pair();
+    let mut connection = after_two_commits(&a, "wal");
+    connection.run(&format!("pragma wal_checkpoint; {}", insert("three", 1)));
+    studio.crash_and_restart(&a.name);
+    drop(connection);
+    sync(&a, &b);
+    assert_eq!(sql_on_copy(&b.path("p/wal"), CHECK), "ok\nfirst,one,two,three");
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn w113_nor_does_another_programs_sync() {
+    let (_studio, a, _) = Studio::pair();
+    create(&a.path("p/db"), "delete");
+    let mut busy = Connection::open(&a.path("p/db"));
+    assert_eq!(busy.run(&format!("pragma journal_mode = off; {BEGIN_LARGE_UPDATE}")), "off");
+    assert_eq!(errno(std::fs::File::open(a.path("p/db")).unwrap().sync_all()), libc::EBUSY);
+    a.sync();
+    let last = a.history("p/db").pop().unwrap();
+    assert_eq!(sql_on_copy(last["file"].as_str().unwrap().as_ref(), CHECK), "ok\nfirst");
+}

@@ -442,13 +442,20 @@ writer.close(); print(ann.size(reader))";
 }
 
 #[test]
-fn known_bug_u13_a_replacement_in_place_is_answered_before_its_commit() {
-    let (gateway, _studio, a, b) =
-        Gateway::up_with(&["--wait-for-hub=saves", "--upload-limit=1mbit"]);
+fn u13_a_replacement_in_place_is_answered_only_after_its_commit() {
+    let (gateway, studio, a, b) = Gateway::up_with(&["--wait-for-hub=saves"]);
     share(&b, &a, ["p/f"]);
-    gateway.save(ANN, random_bytes(1, 20 * MIB), "get p/f fetched; put edited p/f");
+    let edited = random_bytes(1, 20 * MIB);
+    gateway.save(ANN, &edited, "get p/f fetched; put edited p/f");
+    studio.kill(&[&a.name]).unwrap();
     b.sync();
-    assert_eq!(b.text("p/f"), "v1");
+    assert!(b.read("p/f") == edited);
+}
+
+#[test]
+fn u13_w60_so_one_that_samba_never_answers_is_put_back() {
+    let (_gateway, studio, a, b) = Gateway::up_with(&["--wait-for-hub=saves"]);
+    assert_half_conflicts(&studio, &a, &b, &closing_unwatched("os.chdir('/')"));
 }
 
 #[test]

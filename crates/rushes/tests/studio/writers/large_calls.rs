@@ -89,13 +89,12 @@ fn w86_so_it_is_where_the_kernel_has_an_older_end_and_appends_still_land() {
         "import fcntl; assert os.system('{colleague}') == 0; fcntl.flock(fd, fcntl.LOCK_EX)
 assert by_aio(fd, b'!', 0) == 1"
     );
-    refuse_to_overwrite(&a, &before, "by_call");
-    assert_eq!(a.text("p/take"), "head body,!+");
+    refuse_to_overwrite(&a, &before, "by_call, by_aio");
+    assert_eq!(a.text("p/take"), "head body,!++");
 }
 
 #[test]
-#[should_panic(expected = "it was appended")]
-fn known_bug_w86_so_it_is_by_aio_once_the_file_has_had_two_writers() {
+fn w86_so_it_is_by_aio_once_the_file_has_had_two_writers() {
     let (_studio, a) = alone_with_file();
     a.write("p/take", "head body");
     a.shell(&format!(
@@ -106,7 +105,7 @@ by_aio(second, b'HEAD', 0x20)
 END"
     ));
     a.sync();
-    assert_ne!(a.text("p/take"), "head bodyHEAD", "it was appended");
+    assert_eq!(a.text("p/take"), "head body");
 }
 
 #[test]
@@ -150,6 +149,25 @@ fn w89_each_synchronous_write_is_one_version_however_long() {
     let sizes = Vec::from_iter(a.history("p/f").iter().map(|it| it["size"].as_u64().unwrap()));
     assert_eq!(sizes, [3, 4 * MIB, 8 * MIB, 12 * MIB]);
     assert!(a.read("p/f") == part.repeat(3));
+}
+
+#[test]
+fn w89_one_whose_buffer_is_unreadable_in_its_middle_is_saved_and_so_are_the_next() {
+    let (_studio, a) = alone_with_file();
+    let said = a.shell(&format!(
+        "python3 - <<'END'
+import ctypes, mmap, os
+libc, buffer = ctypes.CDLL(None), mmap.mmap(-1, 8 << 20)
+at = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+libc.mprotect(ctypes.c_void_p(at + (2 << 20)), 4096, 0)
+fd = os.open('p/f', os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+written = libc.write(fd, ctypes.c_void_p(at), 8 << 20)
+print(3 + written, 3 + written + os.write(fd, b'record'), 3 + written + 6 + os.write(fd, b'record'))
+END
+{RUSHES} sync p"
+    ));
+    let sizes = Vec::from_iter(a.history("p/f").iter().map(|it| it["size"].to_string()));
+    assert!(sizes.join(" ").ends_with(said.trim()), "{sizes:?} for {said}");
 }
 
 #[test]
