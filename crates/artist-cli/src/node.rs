@@ -1,6 +1,7 @@
 //! `rushes mount` and `rushes peer`: a workstation's process, from start to clean stop.
 
 use std::convert::Infallible;
+use std::fs::TryLockError;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -64,27 +65,70 @@ impl MountCommand {
     pub fn rehearse(self) -> Result<()> {
         let enrolment = self.node.data.load(Role::Workstation)?;
         let settings = self.node.settings.or_file_in(&enrolment.folder)?;
-        let cache = config(enrolment, settings, std::path::absolute(self.folder)?)?.cache_folder;
-        std::fs::create_dir_all(&cache).with_context(|| format!("cannot make {}", cache.display()))
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(release::check_own(&enrolment)).map_err(anyhow::Error::msg)?;
+        check_cache(&config(enrolment, settings, std::path::absolute(self.folder)?)?.cache_folder)
+    }
+}
+
+/// For a rehearsal, whose parent is the process that serves the drive.
+fn check_cache(cache: &Path) -> Result<()> {
+    std::fs::create_dir_all(cache).with_context(|| format!("cannot make {}", cache.display()))?;
+    let cache = cache.canonicalize()?;
+    let parents = std::fs::read_dir(format!("/proc/{}/fd", std::os::unix::process::parent_id()));
+    let mut open = parents.into_iter().flatten().flatten().flat_map(|it| it.path().read_link());
+    let is_taken = || {
+        matches!(
+            std::fs::File::open(&cache).map(|it| it.try_lock()),
+            Ok(Err(TryLockError::WouldBlock))
+        )
+    };
+    ensure!(
+        open.any(|it| it == cache) || !is_taken(),
+        "another process is using the cache in {}; choose another cache-folder",
+        cache.display()
+    );
+    Ok(())
+}
+
+/// With the bytes of their file. A successor that cannot use that must not end the drive, so it goes
+/// on with the last process's. Only the first one after a restart tries the file.
+fn settings_for(
+    flags: Settings,
+    data: &Path,
+    at: Option<&MountPoint>,
+) -> Result<(Settings, Vec<u8>)> {
+    let with = |bytes: Vec<u8>| Ok((flags.clone().or_bytes(bytes.clone(), data)?, bytes));
+    let from_file = || Settings::bytes_in(data).and_then(with);
+    match at.and_then(MountPoint::last_settings) {
+        None => from_file(),
+        Some(last) if at.is_some_and(MountPoint::is_restarted) => from_file().or_else(|error| {
+            tracing::error!("going on with the last settings: {error:#}");
+            with(last)
+        }),
+        Some(last) => with(last).or_else(|_| from_file()),
     }
 }
 
 impl NodeFlags {
     pub fn run(self, mount: Option<(&Path, bool, Option<Link>)>) -> Result<()> {
         let enrolment = self.data.load(Role::Workstation)?;
-        let settings = self.settings.or_file_in(&enrolment.folder)?;
+        let allow_other = mount.as_ref().is_some_and(|it| it.1);
+        let check = |(given, allow_other, launcher)| {
+            MountPoint::check(given, &enrolment.folder, allow_other, launcher)
+        };
+        let mount_point = mount.map(check).transpose()?;
+        let (settings, settings_file) =
+            settings_for(self.settings, &enrolment.folder, mount_point.as_ref())?;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = settings.threads.map_or(cores.min(MAX_DEFAULT_THREADS), |n| n.get().into());
         // Each further one is mostly woken for nothing.
         let network_threads = settings.threads.map_or(threads.div_ceil(2).max(2), |_| threads);
-        let allow_other = mount.as_ref().is_some_and(|it| it.1);
-        let check =
-            |(given, allow_other, launcher)| MountPoint::check(given, allow_other, launcher);
-        let mount_point = mount.map(check).transpose()?;
         let folder = mount_point.as_ref().map(|it| it.folder.clone()).unwrap_or_default();
         let gateway_data = settings.gateway_data.clone();
         let passed_streams = settings.passthrough.unwrap_or_default();
-        let options = MountOptions { allow_other, threads, gateway_data, passed_streams };
+        let options =
+            MountOptions { allow_other, threads, gateway_data, passed_streams, settings_file };
         let carried = mount_point.iter().flat_map(MountPoint::carried_drafts).collect();
         let handover = mount_point.as_ref().map(MountPoint::handover).unwrap_or_default();
         let config = Config { carried, handover, ..config(enrolment, settings, folder)? };

@@ -21,7 +21,7 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 /// Less would not hold the blocks that one program is reading ahead.
 const MIN_CACHE_BYTES: u64 = 4 << 20;
 
-#[derive(clap::Args, Deserialize, Default, Debug, PartialEq)]
+#[derive(clap::Args, Clone, Deserialize, Default, Debug, PartialEq)]
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Settings, also read from settings.toml in the data folder")]
 pub struct Settings {
@@ -140,11 +140,23 @@ impl Settings {
 
     /// Fills in from the data folder's file whatever no flag has set.
     pub fn or_file_in(self, data: &Path) -> Result<Self> {
+        self.or_bytes(Self::bytes_in(data)?, data)
+    }
+
+    pub fn bytes_in(data: &Path) -> Result<Vec<u8>> {
+        let path = Self::file_in(data);
+        read_bytes(&path).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// As [`Self::or_file_in`], if the file held these.
+    pub fn or_bytes(self, bytes: Vec<u8>, data: &Path) -> Result<Self> {
         let read = |data| {
             let path = Self::file_in(data);
             read(&path).with_context(|| format!("cannot use {}", path.display()))
         };
-        let mut file = read(data)?;
+        let path = Self::file_in(data);
+        let mut file =
+            parse(bytes, &path).with_context(|| format!("cannot use {}", path.display()))?;
         if let Some(gateway) = &self.gateway_data {
             // The large cache, and the office's copies in it, are the gateway's own peer's.
             file = file
@@ -175,11 +187,19 @@ impl Settings {
 }
 
 fn read(path: &Path) -> Result<Settings> {
+    parse(read_bytes(path)?, path)
+}
+
+fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         file => _ = file?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?,
     }
+    Ok(bytes)
+}
+
+fn parse(bytes: Vec<u8>, path: &Path) -> Result<Settings> {
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "it is over 1 MiB, so it is not a settings file");
     let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
     let table: toml::Table = text.context("it is not UTF-8 text; save it as UTF-8")?.parse()?;

@@ -76,11 +76,26 @@ pub async fn of_studio(enrolment: &Enrolment) -> Option<u32> {
 /// forward only where its studio has, and a replica's only when it is told to.
 pub async fn require_own(enrolment: &Enrolment) -> Result<(), String> {
     let (data, own) = (&enrolment.folder, rushes_release::number());
+    let named = check_own(enrolment).await?;
+    if named == Some(own) {
+        return Ok(());
+    }
+    match rushes_release::name(data, own) {
+        // It must start on a full disk too.
+        Err(_) if named.is_none() => Ok(()),
+        written => written.map_err(|it| format!("cannot write in {}: {it}", data.display())),
+    }
+}
+
+/// Fails as [`require_own`] would, and changes nothing. Returns the release that the folder names.
+pub async fn check_own(enrolment: &Enrolment) -> Result<Option<u32>, String> {
+    let (data, own) = (&enrolment.folder, rushes_release::number());
     let named = rushes_release::named_by(data).map_err(|it| it.to_string())?;
     let may_follow = |named| named < own && enrolment.member.role != Role::Hub;
     match named {
-        Some(named) if named == own => return Ok(()),
-        Some(named) if !(may_follow(named) && of_studio(enrolment).await == Some(own)) => {
+        Some(named)
+            if named != own && !(may_follow(named) && of_studio(enrolment).await == Some(own)) =>
+        {
             return Err(format!(
                 "{} is for release {named}, and this is release {own}; install the package \
                  rushes-{named}. To move the studio itself on, see `rushes use-release --help`",
@@ -89,9 +104,5 @@ pub async fn require_own(enrolment: &Enrolment) -> Result<(), String> {
         }
         _ => {}
     }
-    match rushes_release::name(data, own) {
-        // It must start on a full disk too.
-        Err(_) if named.is_none() => Ok(()),
-        written => written.map_err(|it| format!("cannot write in {}: {it}", data.display())),
-    }
+    Ok(named)
 }

@@ -1,5 +1,6 @@
 //! The launcher's own life: one worker after another, until one stops cleanly.
 
+use std::ffi::OsString;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
@@ -34,6 +35,8 @@ const EXIT_INTERVAL: Duration = Duration::from_millis(1);
 struct Launcher {
     signals: SignalFd,
     kept: Option<Kept>,
+    /// See [`loaders_paths`].
+    loaders_paths: Vec<(&'static str, OsString)>,
     is_stopping: bool,
     hooks: Vec<Child>,
     /// Dead workers that still have a thread inside the kernel.
@@ -48,8 +51,14 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
     let heard = SigSet::from_iter(heard);
     heard.thread_block()?;
     let signals = SignalFd::with_flags(&heard, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
-    let mut launcher =
-        Launcher { signals, kept: None, is_stopping: false, hooks: Vec::new(), stuck: Vec::new() };
+    let mut launcher = Launcher {
+        signals,
+        kept: None,
+        loaders_paths: loaders_paths(),
+        is_stopping: false,
+        hooks: Vec::new(),
+        stuck: Vec::new(),
+    };
     let (began, mut policy, mut is_successor) = (Instant::now(), Policy::default(), false);
     loop {
         let (mut worker, socket) = launcher.start(other_program().as_ref().unwrap_or(&program))?;
@@ -79,6 +88,23 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
     }
 }
 
+/// Without what is missing or empty before the drive is mounted. That may be on the drive, where a
+/// successor's loader would wait for the successor.
+fn loaders_paths() -> Vec<(&'static str, OsString)> {
+    let is_usable = |path: &PathBuf| match path.read_dir() {
+        Ok(mut entries) => entries.next().is_some(),
+        // The loader gives the others their meaning.
+        Err(_) => {
+            path.exists() || path.is_relative() || path.to_string_lossy().contains(['$', ' '])
+        }
+    };
+    let usable = |name| {
+        let paths = Vec::from_iter(env::split_paths(&env::var_os(name)?).filter(is_usable));
+        Some((name, env::join_paths(paths).ok()?))
+    };
+    ["LD_LIBRARY_PATH", "LD_PRELOAD"].into_iter().filter_map(usable).collect()
+}
+
 impl Launcher {
     fn start(&self, program: &Path) -> Result<(Child, OwnedFd)> {
         let (socket, workers) = channel::pair()?;
@@ -86,6 +112,7 @@ impl Launcher {
         channel::send(&socket, KEEP, &Vec::from_iter(kept))?;
         let (mut command, mut arguments) = (Command::new(program), env::args_os());
         command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+        command.envs(self.loaders_paths.iter().cloned());
         let worker = command.env(MARK, "1").stdin(workers).spawn();
         Ok((worker.with_context(|| format!("cannot run {}", program.display()))?, socket))
     }

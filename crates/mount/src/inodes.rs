@@ -316,7 +316,8 @@ impl Inodes {
                 later.map(|it| it.1).filter(|it| numbers.contains(&it.node.inode_number())),
             );
         }
-        found.into_iter().map(|it| (it.node, it.first_met)).collect()
+        let dormant = self.dormant_shown_as(numbers).map(|it| (it, SystemTime::UNIX_EPOCH));
+        found.into_iter().map(|it| (it.node, it.first_met)).chain(dormant).collect()
     }
 
     pub fn look_up_again(&mut self, number: INodeNo) -> Result<()> {

@@ -59,6 +59,8 @@ pub struct MountOptions {
     /// The data folder of the gateway that runs this mount beside others.
     pub gateway_data: Option<PathBuf>,
     pub passed_streams: PassedStreams,
+    /// What the settings file held, for a successor that cannot use it as it is by then.
+    pub settings_file: Vec<u8>,
 }
 
 /// For [`Workstation::start`]: makes whole the databases that the last run left half done.

@@ -31,6 +31,7 @@ const MAX_THREADS: usize = 4;
 pub struct MountPoint {
     /// Absolute, with no symlinks.
     pub folder: PathBuf,
+    data: PathBuf,
     launcher: Option<Link>,
     inherited: Option<(OwnedFd, Terms, Held)>,
 }
@@ -38,21 +39,37 @@ pub struct MountPoint {
 impl MountPoint {
     /// Says why `folder` cannot be mounted on, before anything slower is started. It makes the
     /// folder if need be.
-    pub fn check(folder: &Path, allow_other: bool, mut launcher: Option<Link>) -> Result<Self> {
+    pub fn check(
+        folder: &Path,
+        data: &Path,
+        allow_other: bool,
+        mut launcher: Option<Link>,
+    ) -> Result<Self> {
         // Any call on that folder would wait for this very process.
         if let Some(kept) = launcher.as_mut().and_then(|it| it.inherited.take()) {
             let unreadable = "cannot read which files programs have open";
             let held = Record::read(kept.record).context(unreadable)?;
             let terms = held.terms.clone().context(unreadable)?;
             let folder = terms.folder.clone().into();
-            return Ok(Self { folder, launcher, inherited: Some((kept.device, terms, held)) });
+            return Ok(Self {
+                folder,
+                data: data.into(),
+                launcher,
+                inherited: Some((kept.device, terms, held)),
+            });
         }
         if allow_other {
             mount_point::check_right_to_inspect()?;
         }
         mount_point::check_device()?;
+        mount_point::abort_abandoned(folder, data);
         mount_point::prepare(folder)?;
-        Ok(Self { folder: mount_point::resolve(folder)?, launcher, inherited: None })
+        Ok(Self {
+            folder: mount_point::resolve(folder)?,
+            data: data.into(),
+            launcher,
+            inherited: None,
+        })
     }
 
     /// The workstation must start with these.
@@ -60,9 +77,18 @@ impl MountPoint {
         self.inherited.iter().flat_map(|it| &it.2.carried).map(|it| it.draft.clone())
     }
 
-    /// And with this.
+    pub fn last_settings(&self) -> Option<Vec<u8>> {
+        Some(self.inherited.as_ref()?.1.settings_file.as_ref()?.to_vec())
+    }
+
+    /// Whether the last process has made way for this very one.
+    pub fn is_restarted(&self) -> bool {
+        self.inherited.as_ref().is_some_and(|it| it.2.is_drained && !it.2.is_claimed)
+    }
+
+    /// The workstation must start with this too.
     pub fn handover(&self) -> Handover {
-        self.inherited.as_ref().map(|it| it.2.drive.clone()).unwrap_or_default()
+        self.inherited.as_ref().map(|it| it.2.handover()).unwrap_or_default()
     }
 }
 
@@ -83,7 +109,7 @@ impl Mount {
 
     /// Mounts directly for root, and through `fusermount3` for other users. Call it inside a Tokio runtime.
     pub fn start(workstation: Workstation, at: MountPoint, options: &MountOptions) -> Result<Self> {
-        let MountPoint { folder, launcher, inherited } = at;
+        let MountPoint { folder, data, launcher, inherited } = at;
         // It must start on a full disk too.
         let turns = options.gateway_data.as_deref().and_then(|it| {
             Turns::open(it)
@@ -126,8 +152,12 @@ impl Mount {
                 (session, Some(unmounter), Held { terms: Some(terms), ..Held::default() })
             }
         };
-        let Terms { device, offered, generation, .. } =
-            *held.terms.as_ref().expect("it was just set");
+        let terms = held.terms.as_mut().expect("it was just set");
+        terms.settings_file = Some(options.settings_file.clone().into());
+        let Terms { device, offered, generation, .. } = *terms;
+        if generation == 0 {
+            mount_point::note_mounted(&folder, &data);
+        }
         volume.device.get_or_init(|| device);
         solo.device.set(session.as_fd().try_clone_to_owned()?).ok();
         let has_passthrough = volume.passthrough.as_ref().map(|it| it.start(session.as_fd()));
@@ -238,5 +268,6 @@ fn first_terms(volume: &Volume, folder: &Path) -> Terms {
         offered: offered.bits(),
         generation: 0,
         has_handover: true,
+        settings_file: None,
     }
 }

@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
@@ -13,6 +14,10 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use rustix::thread::{CapabilitySet, capabilities};
 
 const FUSE_DEVICE: &str = "/dev/fuse";
+/// In the data folder. It says which mount was last made from there.
+const MOUNTED_FILE: &str = "mounted";
+/// A launcher that is between two processes has a new one by then.
+const MAX_WAIT_FOR_ANSWER: Duration = Duration::from_secs(2);
 
 /// Says what to do if this process cannot use FUSE.
 pub(crate) fn check_device() -> Result<()> {
@@ -37,6 +42,45 @@ pub(crate) fn check_right_to_inspect() -> Result<()> {
          rushes-shared-mount.service, and in a container `--cap-add SYS_PTRACE`"
     );
     Ok(())
+}
+
+/// No other mount has this, ever. It comes with the number of its connection.
+fn identity(folder: &Path) -> Option<(String, u32)> {
+    let unique = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let stat = statx(CWD, folder, AtFlags::STATX_DONT_SYNC, unique).ok()?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    (stat.stx_mask & unique.bits() != 0)
+        .then(|| (format!("{} {}\n", boot.trim(), stat.stx_mnt_id), stat.stx_dev_minor))
+}
+
+/// It must start on a full disk too.
+pub(crate) fn note_mounted(folder: &Path, data: &Path) {
+    identity(folder).map(|(it, _)| fs::write(data.join(MOUNTED_FILE), it));
+}
+
+/// Ends the connection of this data folder's last mount, if it hangs and no process has that folder.
+///
+/// A killed process's thread can stay inside the kernel, behind a request that nobody will answer, and
+/// keep the device open. Its launcher sees to that, unless it was killed too.
+pub(crate) fn abort_abandoned(folder: &Path, data: &Path) {
+    let last = fs::read_to_string(data.join(MOUNTED_FILE)).ok();
+    let Some((_, connection)) = identity(folder).filter(|it| Some(&it.0) == last.as_ref()) else {
+        return;
+    };
+    let ((answer, answered), path) = (std::sync::mpsc::channel(), folder.to_owned());
+    std::thread::spawn(move || answer.send(is_dead(&path)));
+    let lock = || fs::File::open(data.join(rushes_workstation::LOCK_FILE));
+    if answered.recv_timeout(MAX_WAIT_FOR_ANSWER).is_ok()
+        || !lock().is_ok_and(|it| it.try_lock().is_ok())
+    {
+        return;
+    }
+    tracing::warn!("ending the mount that a killed process left hanging");
+    if fs::write(format!("/sys/fs/fuse/connections/{connection}/abort"), "1").is_err() {
+        // While it is in use, this ends the connection and leaves the mount.
+        let _in_use = rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        umount2(folder, MntFlags::MNT_FORCE).ok();
+    }
 }
 
 /// Whether a killed process has left its mount there.

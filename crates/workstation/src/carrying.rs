@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use rushes_drive::{Content, DraftId, Drive};
-use rushes_staging::Draft;
+use rushes_staging::{Draft, Snapshot};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -42,6 +42,16 @@ impl Workstation {
         }
         let content = self.stage(id, &draft.snapshot()?)?;
         Ok(Some(PackedBytes { workstation: self.clone(), draft: draft.clone(), revision, content }))
+    }
+
+    /// One that the drive does not know. Its bytes go with it, unless they are [staged](Self::stage).
+    pub fn loose_draft(&self, id: DraftId, base: &Snapshot) -> Draft {
+        self.0.local.staged.staging.draft(id.0, base)
+    }
+
+    /// Runs `then` soon after all that the drive has been told is on the disk.
+    pub fn once_durable(&self, then: impl FnOnce() + Send + 'static) {
+        self.0.local.journal.afterwards(then);
     }
 
     /// Whether all that the drive has been told has reached the disk. Call it inside

@@ -77,6 +77,8 @@ pub struct Handover {
     pub(crate) followed: BTreeMap<(FileId, Run), (FileRef, FileId)>,
     /// No new node may be numbered as these are.
     pub(crate) spares_in_use: Vec<NodeId>,
+    /// Files that a command had written and closed, while its shell still had them. No entry says so.
+    pub left_by_commands: Vec<NodeId>,
 }
 
 impl Handover {
@@ -110,7 +112,16 @@ impl Handover {
     /// The fewest entries that come to the same.
     pub fn entries(&self) -> impl Iterator<Item = HandoverEntry> {
         use HandoverEntry::*;
-        let Self { bound, merged: _, merges: _, leases, locks, followed, spares_in_use: _ } = self;
+        let Self {
+            bound,
+            merged: _,
+            merges: _,
+            leases,
+            locks,
+            followed,
+            spares_in_use: _,
+            left_by_commands: _,
+        } = self;
         (bound.iter().map(|(file, node)| Bound(*file, Some(*node))))
             .chain(self.merges().map(|(from, into)| Merged(from, Some(into))))
             .chain(leases.iter().map(|(file, it)| Leased(*file, Some(it.clone()))))

@@ -3,15 +3,17 @@
 use std::io;
 
 use rushes_format::{FileRef, codec};
-use rushes_ledger::{FileId, Name};
+use rushes_ledger::{AttributePatch, Base, FileId, Name, Purpose, SaveKind};
 use rushes_programs::{Draft, Handle, Live};
 use serde::{Deserialize, Serialize};
 
 use crate::state::mirror::Listing;
 use crate::state::nodes::Nodes;
+use crate::state::queue::{Action, Filling, Put};
 use crate::state::spot_of;
 use crate::{
-    DraftId, Drive, Growing, HandleId, Handover, HandoverEntry, KeepHandover, NodeId, Now, Stat,
+    Content, DraftId, Drive, Growing, HandleId, Handover, HandoverEntry, KeepHandover, NodeId, Now,
+    Stat, Stop,
 };
 
 /// All that is known of a draft and its writers.
@@ -22,6 +24,16 @@ struct Carried<D, L, H> {
     handles: Vec<(HandleId, H)>,
     /// The hub's file that its node shows, if that is not the node's own.
     bound_to: Option<FileId>,
+}
+
+/// What a crash would find of a writer.
+#[derive(Clone, Copy, Debug)]
+pub struct LeftByWriter {
+    pub is_unsaved: bool,
+    /// By its opener.
+    pub is_closed: bool,
+    /// A shell has opened it, and what has been written may become a version.
+    pub is_shells: bool,
 }
 
 impl Drive {
@@ -70,6 +82,8 @@ impl Drive {
     pub fn take_over(&mut self, handover: &Handover) {
         self.take_nodes_over(handover);
         self.take_locks_over(handover);
+        let left = handover.left_by_commands.iter().filter_map(|it| self.drafts.of(*it).next());
+        self.left_by_commands = left.map(|(id, _)| id).collect();
         for (&(file, run), newest) in &handover.followed {
             self.followed.entry(Growing { file, run }).or_default().newest = Some(*newest);
         }
@@ -145,6 +159,15 @@ impl Drive {
         }
     }
 
+    /// Whether the draft is neither a database's nor a recording.
+    pub fn may_carry(&self, id: DraftId) -> bool {
+        self.drafts.all.get(&id).is_some_and(|it| {
+            let is_databases =
+                it.prepared.is_some() || it.may_hold_commits || self.is_journal(&it.place);
+            !is_databases && !it.is_growing && it.live.recording.is_none()
+        })
+    }
+
     /// What the next process needs in order to go on with a draft, provided that the rows are on disk
     /// as they are now. `None` while a save of it is under way, or if it has more than its own bytes to
     /// it: a journal, a recording, a mapping, or bytes that are kept aside.
@@ -154,12 +177,9 @@ impl Drive {
         let is_plain = |it: &Handle| {
             it.aside.is_none() && it.stores.is_none() && it.doubted_until.is_none() && !it.is_mapped
         };
-        let is_databases =
-            draft.prepared.is_some() || draft.may_hold_commits || self.is_journal(&draft.place);
-        let is_recording = draft.is_growing || live.recording.is_some();
         let is_at_rest = live.tickets == 0 && live.ground.is_none() && !handles.is_empty();
         let bound_to = self.nodes.file(*node).filter(|it| *it != FileId::from(*node));
-        (is_at_rest && !is_databases && !is_recording && handles.iter().all(|it| is_plain(it.1)))
+        (is_at_rest && self.may_carry(id) && handles.iter().all(|it| is_plain(it.1)))
             .then(|| codec::encode(&Carried { draft, live, handles, bound_to }))
     }
 
@@ -193,10 +213,61 @@ impl Drive {
         self.drafts.handles.get(&writer).map(|it| it.draft)
     }
 
+    pub fn left_by_writer(&self, writer: HandleId) -> Option<LeftByWriter> {
+        let Handle { unsaved, is_closed, opener, .. } = self.drafts.handles.get(&writer)?;
+        Some(LeftByWriter {
+            is_unsaved: unsaved.is_written || unsaved.was_refused(),
+            is_closed: *is_closed,
+            is_shells: self.settings.is_shell(&opener.program) && !unsaved.is_cut_short(),
+        })
+    }
+
+    /// The last process had made this change to a file that is not open, and may not have synced it.
+    pub fn redo_patch(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        patch: &AttributePatch,
+    ) -> Result<(), Stop> {
+        // No folder has been listed yet, and the change was judged by the view as it is.
+        let was_online = std::mem::take(&mut self.online);
+        let patched = self.set_attributes(now, node, None, patch);
+        self.online = was_online;
+        patched
+    }
+
+    pub fn new_draft_id(&mut self) -> DraftId {
+        DraftId(self.new_local_id())
+    }
+
+    /// What was last saved of a node, even if that is unfinished.
+    pub fn last_content_of(&self, node: NodeId) -> Option<Content> {
+        let shown = self.shown_as(node)?;
+        let spot = shown.place.spot();
+        let last = self.queue.index.names.all(&spot).rev().find_map(|it| self.queue.ops[&it].put());
+        let own = last.filter(|it| it.filling.node == node);
+        own.map(|it| it.filling.content.clone()).or(shown.saved.map(|it| it.content))
+    }
+
+    /// `content` is the node's with what a mapping had stored to it, when a crash ended that.
+    pub fn keep_lost_stores(&mut self, now: Now, node: NodeId, content: Content) {
+        self.queue.uploads.hold(&content);
+        if let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) {
+            let base = shown.version().map_or(Base::Nothing, Base::Edited);
+            let (content, attributes) = (content.clone(), shown.attributes);
+            let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
+            let put = Put::creation(shown.place, filling, Some(SaveKind::Unfinished));
+            let op =
+                self.new_op(now, shown.file, Action::Put(Put { base, is_creation: false, ..put }));
+            self.queue.push(op);
+        }
+        self.queue.uploads.let_go(&content);
+    }
+
     pub fn tell_of_lost_mapping(&mut self, now: Now, node: NodeId) {
         let Some(shown) = self.shown_as(node) else { return };
         let text = "was not saved: its program changed it through a mapping that a crash of the \
-                    mount has ended. Open the file again, and make those changes again";
+                    mount has ended. Open the file again. What had been stored is in `rushes history`";
         self.tell(now, self.path_to(&shown.place), text);
     }
 

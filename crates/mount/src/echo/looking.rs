@@ -30,7 +30,8 @@ pub(super) async fn run(volume: Arc<Volume>) -> Option<()> {
     let (mut watches, mut numbers) = (Watches::default(), BTreeSet::new());
     let mut last_sambas = <[BTreeSet<u64>; 2]>::default();
     let (mut last_began, mut paid_at) = (SystemTime::now(), Instant::now());
-    let mut pace = Pace { last_look: paid_at, may_guess_at: paid_at, idle_pause: MAX_IDLE_PAUSE };
+    // Watches may have outlasted an earlier process.
+    let mut pace = Pace { last_look: paid_at, may_guess_at: paid_at, idle_pause: Duration::ZERO };
     loop {
         pace.wait(&volume).await;
         let began = (SystemTime::now(), Instant::now());

@@ -4,7 +4,7 @@
 //! still shows what it did: a bound file or a watch has no path that the kernel could look up again.
 //! Any other gives ESTALE, and its number is not used again until the kernel has forgotten it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -199,6 +199,14 @@ impl Inodes {
 
     pub fn note_names_dropped(&mut self) {
         self.inheritance.has_dropped_names = true;
+    }
+
+    pub(super) fn dormant_shown_as(&self, numbers: &BTreeSet<u64>) -> impl Iterator<Item = NodeId> {
+        let dormant = self.inheritance.dormant.iter().filter(|_| !numbers.is_empty());
+        let is_shown = |(at, it): &(&INodeNo, &Dormant)| {
+            numbers.contains(&at.0) || numbers.contains(&it.node.inode_number())
+        };
+        dormant.filter(is_shown).map(|it| it.1.node)
     }
 
     pub fn is_dormant(&self, number: INodeNo) -> bool {

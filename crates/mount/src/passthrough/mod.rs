@@ -51,7 +51,8 @@ pub(crate) struct Passthrough {
 /// A frame that the kernel knows. While an inode has one, every open of it must name that.
 pub(crate) struct Backing {
     pub id: u32,
-    pub frame: Arc<WholeFrame>,
+    /// `None` if an earlier process made it.
+    pub frame: Option<Arc<WholeFrame>>,
     passthrough: Arc<Passthrough>,
 }
 
@@ -85,12 +86,16 @@ impl Passthrough {
                 tracing::warn!("passthrough has stopped, so large frames will be slower: {error}");
                 passthrough.readers.make_whole_frames(None);
             });
-            Some(Arc::new(Backing { id: id.ok()?, frame, passthrough }))
+            Some(Arc::new(Backing { id: id.ok()?, frame: Some(frame), passthrough }))
         };
         match self.service {
             Some(_) => tokio::task::spawn_blocking(back).await.ok()?,
             None => back(),
         }
+    }
+
+    pub fn inherit(self: &Arc<Self>, id: u32) -> Arc<Backing> {
+        Arc::new(Backing { id, frame: None, passthrough: self.clone() })
     }
 
     fn open(&self, file: BorrowedFd) -> io::Result<u32> {
@@ -100,7 +105,7 @@ impl Passthrough {
         }
     }
 
-    pub fn close(&self, id: u32) {
+    fn close(&self, id: u32) {
         let closed = match &self.service {
             Some(service) => service.close(self.device(), id),
             None => close(self.device(), id),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rushes_drive::{Caller, Handover, HandoverEntry, NodeId, ProcessId};
 use rushes_format::FileRef;
-use rushes_ledger::{FileId, Name, NameKey, OpId, Run};
+use rushes_ledger::{AttributePatch, FileId, Name, NameKey, OpId, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Device;
@@ -40,12 +40,39 @@ pub(crate) enum Entry {
     Helper(ProcessId),
     /// No change that is left unanswered has been begun, and these drafts go on.
     Drained(Vec<Carried>),
-    /// A successor has begun to take those drafts up, so no other may.
+    /// A successor has begun, so no other may take those drafts up.
     Claimed,
     // Release 1 has none from here on.
     /// The version that an inode shows, unless it is a draft's or is set aside.
     Shows(u64, Option<OpId>),
     Drive(HandoverEntry),
+    Writing(u64, Writing),
+    Patched(Box<Patch>),
+    /// The disk has those up to this number.
+    PatchesSynced(u64),
+}
+
+/// How far a writer has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Writing {
+    /// A crash would take nothing from it.
+    Saved,
+    /// It has changes that are not saved.
+    Changed,
+    /// It has made or emptied its file, and not closed it. Release 1's may all have.
+    #[default]
+    Begun,
+    /// It is a shell's, and the command that wrote last has closed it. Nobody would hear of a crash.
+    LeftByCommand,
+}
+
+/// A change of attributes that the disk may lack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Patch {
+    pub number: u64,
+    pub node: NodeId,
+    pub version: Option<OpId>,
+    pub patch: AttributePatch,
 }
 
 /// What was settled when the drive was mounted.
@@ -61,6 +88,8 @@ pub(crate) struct Terms {
     /// The record says which of the hub's files each node is, and which leases are held. Release 1's does not.
     #[serde(default)]
     pub has_handover: bool,
+    #[serde(default)]
+    pub settings_file: Option<serde_bytes::ByteBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +98,8 @@ pub(crate) struct OpenFile {
     pub node: NodeId,
     pub opener: ProcessId,
     pub is_writer: bool,
+    #[serde(default)]
+    pub writing: Writing,
     /// `None` if it reads a draft.
     pub version: Option<OpenVersion>,
     pub backing: Option<u32>,
@@ -114,8 +145,11 @@ pub(crate) struct Held {
     pub unfinished: HashSet<NodeId>,
     pub helpers: Vec<ProcessId>,
     pub is_drained: bool,
+    /// An earlier successor has failed.
+    pub is_claimed: bool,
     pub carried: Vec<Carried>,
     pub drive: Handover,
+    pub patches: Vec<Patch>,
 }
 
 impl OpenVersion {
@@ -181,12 +215,26 @@ impl Held {
             Entry::Unfinished(node, false) => _ = self.unfinished.remove(&node),
             Entry::Helper(process) => self.helpers.push(process),
             Entry::Drained(carried) => (self.is_drained, self.carried) = (true, carried),
-            Entry::Claimed => self.carried.clear(),
+            Entry::Claimed => (self.is_claimed, self.carried) = (true, Vec::new()),
             Entry::Shows(number, version) => {
                 self.inodes.entry(number).and_modify(|it| it.version = version);
             }
             Entry::Drive(entry) => self.drive.apply(entry),
+            Entry::Writing(handle, writing) => {
+                self.handles.entry(handle).and_modify(|it| it.writing = writing);
+            }
+            Entry::Patched(patch) => self.patches.push(*patch),
+            Entry::PatchesSynced(last) => self.patches.retain(|it| it.number > last),
         }
+    }
+
+    /// What the next drive starts with.
+    pub fn handover(&self) -> Handover {
+        let writers = self.handles.values().filter(|it| it.is_writer);
+        let left = writers.filter(|it| it.writing == Writing::LeftByCommand);
+        let mut handover = self.drive.clone();
+        handover.left_by_commands = left.map(|it| it.node).collect();
+        handover
     }
 
     /// Forgets what the drive has said of nodes that the kernel does not hold.
@@ -224,6 +272,7 @@ impl Held {
             .chain(self.unfinished.iter().map(|node| Entry::Unfinished(*node, true)))
             .chain(self.helpers.iter().copied().map(Entry::Helper))
             .chain(self.drive.entries().map(Entry::Drive))
+            .chain(self.patches.iter().map(|it| Entry::Patched(it.clone().into())))
             .chain(self.is_drained.then(|| Entry::Drained(self.carried.clone())))
     }
 }

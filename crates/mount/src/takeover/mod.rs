@@ -11,7 +11,9 @@ pub(crate) mod connection;
 mod held;
 mod record;
 
-pub(crate) use self::held::{Entry, Held, KnownInode, OpenFile, OpenVersion, Page, Terms};
+pub(crate) use self::held::{
+    Entry, Held, KnownInode, OpenFile, OpenVersion, Page, Patch, Terms, Writing,
+};
 pub(crate) use self::record::Record;
 
 /// Reading this attribute of any file restarts its mount. It is empty once the new process serves, or

@@ -142,7 +142,7 @@ impl Record {
         let file = File::from(record);
         let len = file.metadata()?.len();
         let held = fold(&file, len)?;
-        if !held.carried.is_empty() {
+        if held.is_drained {
             let mut claim = Vec::new();
             put(&mut claim, &Entry::Claimed)?;
             file.write_all_at(&claim, len)?;
@@ -195,12 +195,13 @@ fn fold(mut file: &File, len: u64) -> io::Result<Held> {
 
 #[cfg(test)]
 mod tests {
-    use rushes_drive::{NodeId, ProcessId};
+    use rushes_drive::{DraftId, Drive, NodeId, ProcessId, RowsInMemory};
+    use rushes_format::MachineId;
     use rushes_ledger::Name;
 
     use super::*;
     use crate::lock_table::{Family, Lock, Owner};
-    use crate::takeover::OpenFile;
+    use crate::takeover::{OpenFile, Patch};
 
     const FILE: NodeId = NodeId(7);
 
@@ -209,7 +210,15 @@ mod tests {
         let lock =
             |handle, first| Lock { owner, first, last: first + 9, exclusive: true, pid: 1, handle };
         let (opener, version, backing) = (ProcessId::default(), None, None);
-        let open = OpenFile { inode: 70, node: FILE, opener, is_writer: true, version, backing };
+        let open = OpenFile {
+            inode: 70,
+            node: FILE,
+            opener,
+            is_writer: true,
+            writing: Default::default(),
+            version,
+            backing,
+        };
         vec![
             Entry::Counted(70, FILE, false, 1),
             Entry::Named(70, NodeId::ROOT, Name::new("cut").unwrap()),
@@ -244,6 +253,47 @@ mod tests {
             let locks = held.locks[&FILE].all().iter().map(|it| (it.first, it.last));
             assert_eq!(Vec::from_iter(locks), [(5, 9)]);
         }
+    }
+
+    /// As release 1 left it for `rushes restart`, with a listing, a locked reader, and three writers.
+    const RELEASE_1: &[u8] = include_bytes!("release-1.record");
+
+    #[test]
+    fn release_1s_record_is_read_whole_whether_it_is_drained_or_has_crashed() {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(RELEASE_1).unwrap();
+        let [drained, crashed] =
+            [0, 1].map(|cut| fold(&file, RELEASE_1.len() as u64 - cut).unwrap());
+        for held in [&drained, &crashed] {
+            let counts = [held.handles.len(), held.locks.len(), held.listings.len()];
+            assert_eq!((counts, held.terms.as_ref().unwrap().has_handover), ([5, 2, 1], false));
+        }
+        assert_eq!((drained.carried.len(), crashed.is_drained), (3, false));
+
+        #[derive(serde::Deserialize)]
+        struct Draft {
+            id: DraftId,
+            state: serde_bytes::ByteBuf,
+        }
+        let rows = RowsInMemory::holding([]);
+        let mut drive = Drive::recover(Default::default(), MachineId(1), 1, rows).unwrap();
+        for carried in &drained.carried {
+            let Draft { id, state } = codec::decode(&codec::encode(&carried.draft)).unwrap();
+            drive.take_up(id, &state, |_| Ok(())).expect("a new field needs a default");
+        }
+    }
+
+    #[test]
+    fn w24_a_patch_is_held_until_the_disk_has_it() {
+        let patch = |number| {
+            Entry::Patched(
+                Patch { number, node: FILE, version: None, patch: Default::default() }.into(),
+            )
+        };
+        let long = folded(&[patch(1), patch(2), Entry::PatchesSynced(1)], 0);
+        let short = Log::of(&long).unwrap();
+        let held = fold(&short.file, short.len).unwrap();
+        assert_eq!(Vec::from_iter(held.patches.iter().map(|it| it.number)), [2]);
     }
 
     #[test]

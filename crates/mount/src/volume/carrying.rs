@@ -126,6 +126,12 @@ impl CarriedWriter {
 }
 
 impl Volume {
+    /// Whether nothing lasting stands in the way of [`Self::carry`], for one writer.
+    pub(super) fn may_carry(&self, locked: &Locked, handle: &Handle, draft: &OpenDraft) -> bool {
+        let is_databases = self.may_be_database(handle.node) || draft.as_journal.lock().has_name;
+        !is_databases && locked.drive.may_carry(draft.id) && handle.to_carry().is_some()
+    }
+
     /// `handles` are all those of the draft. `None` if it cannot be carried, or not just now.
     pub(super) fn carry(
         &self,
@@ -136,8 +142,7 @@ impl Volume {
         let Handle { inode: number, node, .. } =
             ***handles.iter().find(|it| it.writer.is_some())?;
         let inode = locked.inodes.get(number).ok().filter(|it| it.former.is_none())?;
-        let is_databases = self.may_be_database(node) || draft.as_journal.lock().has_name;
-        if is_databases || handles.iter().any(|it| it.inode != number) {
+        if handles.iter().any(|it| it.inode != number) {
             return None;
         }
         Some(Carried {
@@ -179,6 +184,8 @@ impl Volume {
                 locked.inodes.opened(inode, &body);
                 locked.drive.keep_file(node, true);
                 let writer = it.writer.map(|writer| writer.restore(draft.clone(), &it.opener));
+                let writing = held.handles[&it.number].writing;
+                writer.iter().for_each(|it| *it.writing.lock() = writing);
                 let handle =
                     Handle { writer, ..Handle::new(number, inode, node, it.opener.process, body) };
                 handle.has_been_closed.store(it.has_been_closed, SeqCst);

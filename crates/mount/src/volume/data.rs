@@ -140,7 +140,11 @@ impl Volume {
         data: &[u8],
         replaced: Option<&[u8]>,
     ) -> Result<impl FnOnce() + use<>> {
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle).inspect_err(|_| {
+            if let (None, Some(offset)) = (sender, offset) {
+                self.keep_lost_stores(handle, offset, data);
+            }
+        })?;
         let writer = handle.writer()?;
         if let Some(child) = sender.and_then(|it| writer.new_child(it.thread)) {
             self.callers.jobs.note_writer(child);
@@ -180,6 +184,7 @@ impl Volume {
         }
         let taken = if is_padding { Drive::padded } else { Drive::wrote };
         self.note_write(sender, writer, range, written.is_ok().then_some(taken));
+        self.record_change(&handle);
         let (finish, finish_aside) = written?;
         Ok(move || [Some(finish), finish_aside].into_iter().flatten().for_each(|finish| finish()))
     }
@@ -199,14 +204,16 @@ impl Volume {
         handle: FileHandle,
         size: u64,
     ) -> Result<()> {
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle)?;
         let writer = handle.writer()?;
         let by = writer.process_of(sender.thread);
         match size {
             0 => {
                 self.locks.follow_unlocks(handle.node).await;
                 self.locked(|locked| locked.admit_emptying(sender, handle.node))?;
-                self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await
+                self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await?;
+                self.record_emptying(&handle);
+                Ok(())
             }
             _ => {
                 self.admit_write(writer, size)?;
@@ -215,8 +222,11 @@ impl Volume {
                     self.save_others(&handle).await?;
                 }
                 // Room that was refused is a gap, as a refused write is.
-                self.resize(writer, by, size)
-                    .inspect_err(|_| self.note_write(Some(sender), writer, len..size, None))
+                let resized = self
+                    .resize(writer, by, size)
+                    .inspect_err(|_| self.note_write(Some(sender), writer, len..size, None));
+                self.record_change(&handle);
+                resized
             }
         }
     }
@@ -283,7 +293,7 @@ impl Volume {
         len: u64,
         mode: FallocateFlags,
     ) -> Result<()> {
-        let open = self.handle(handle)?;
+        let open = self.handle_to_change(handle)?;
         let writer = open.writer()?;
         let end = offset.checked_add(len).ok_or(Errno::EFBIG)?;
         if mode
@@ -296,6 +306,7 @@ impl Volume {
             self.admit_write(writer, offset)?;
             self.resize(writer, writer.process_of(sender.thread), end)?;
         }
+        self.record_change(&open);
         Ok(())
     }
 
@@ -356,7 +367,8 @@ impl Volume {
         len: u64,
         is_allowed: bool,
     ) -> Result<u64> {
-        let (source, target) = (self.handle_to_read(sender, from.0).await?, self.handle(to.0)?);
+        let (source, target) =
+            (self.handle_to_read(sender, from.0).await?, self.handle_to_change(to.0)?);
         let writer = target.writer()?;
         let excerpt = source.reader.body.excerpt(from.1, len);
         let left = match &excerpt {
@@ -411,6 +423,7 @@ impl Volume {
                 to.1..to.1.saturating_add(len),
                 copied.is_ok().then_some(Drive::wrote),
             );
+            self.record_change(&target);
             copied?;
         }
         self.note_delivered(&source, from.1, len);

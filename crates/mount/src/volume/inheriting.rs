@@ -16,12 +16,12 @@ use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Saved, Stat, Watch};
 use rushes_launcher::Link;
 use rushes_ledger::Name;
-use rushes_programs::spot_of;
 use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
 use super::listing::Cursor;
 use super::loading::Load;
+use super::lost_stores::LostStores;
 use super::{Handle, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, found};
@@ -29,7 +29,7 @@ use crate::inodes::{Attempt, Intent, Shows, Wanted};
 use crate::process::{Sender, has_ended, process_of};
 use crate::read_mode::DirectReads;
 use crate::sqlite;
-use crate::takeover::{Entry, Held, OpenFile, OpenVersion};
+use crate::takeover::{Entry, Held, OpenFile, OpenVersion, Writing};
 
 /// Each process numbers its handles from its generation times this.
 const HANDLES_PER_GENERATION: u64 = 1 << 40;
@@ -43,7 +43,10 @@ pub(crate) struct Past {
     was_drained: bool,
     helpers: Vec<ProcessId>,
     /// See [`Entry::Unfinished`].
-    unfinished: Mutex<HashSet<NodeId>>,
+    pub(super) unfinished: Mutex<HashSet<NodeId>>,
+    pub(super) lost_stores: LostStores,
+    /// The processes whose connections to databases have ended.
+    connected: HashSet<ProcessId>,
 }
 
 impl Volume {
@@ -95,7 +98,7 @@ impl Volume {
     pub fn inherit(&self, held: &mut Held, generation: u64, has_handover: bool) {
         let first_handle = generation * HANDLES_PER_GENERATION;
         self.next_handle.store(first_handle, Ordering::Relaxed);
-        self.locked(|locked| {
+        let (lost_stores, connected) = self.locked(|locked| {
             if !has_handover {
                 released::bind_nodes(locked.drive, held);
             }
@@ -107,10 +110,12 @@ impl Volume {
                     locked.inodes.wake_folder(inode.node, attributes);
                 }
             }
-            end_connections_to_databases(locked, held);
+            let lost_stores = self.expect_lost_stores(locked, held, |it| carried.contains(&it));
+            let connected = end_connections_to_databases(locked, held);
             self.inherit_handles(locked, held, &carried);
             locked.drive.forget_unfollowed_runs();
             self.inherit_locks(locked, held, has_handover);
+            (lost_stores, connected)
         });
         let cursors = held.listings.iter().map(|(at, page)| (FileHandle(*at), Cursor::after(page)));
         self.cursors.lock().extend(cursors);
@@ -120,12 +125,9 @@ impl Volume {
             was_drained: std::mem::take(&mut held.is_drained),
             helpers: held.helpers.clone(),
             unfinished: held.unfinished.clone().into(),
+            lost_stores,
+            connected,
         });
-        for open in held.handles.values_mut() {
-            // A file that the kernel serves from its backing keeps that by itself.
-            let backing = open.backing.take().zip(self.passthrough.as_ref());
-            backing.inspect(|(id, passthrough)| passthrough.close(*id));
-        }
     }
 
     /// Follows [`Self::inherit`], once changes are being recorded.
@@ -133,6 +135,9 @@ impl Volume {
         for (number, open) in &held.handles {
             open.version.iter().for_each(|it| self.resume_reading(FileHandle(*number), it));
         }
+        self.locked(|locked| self.redo_patches(locked, held));
+        self.forget_patches_once_durable();
+        self.end_lost_mappings();
         self.confirm_inherited_locks(held);
         let names_dropped = self.expire_inherited(held);
         if !had_handover {
@@ -161,7 +166,7 @@ impl Volume {
     }
 
     fn inherit_handles(&self, locked: &mut Locked, held: &mut Held, carried: &HashSet<u64>) {
-        let mut bodies = HashMap::new();
+        let (mut bodies, mut backings) = (HashMap::new(), HashMap::new());
         // Such an inode has pages, a size or a backing that only its own handles can rely on.
         let mut apart = HashSet::new();
         for (number, open) in held.handles.iter_mut().filter(|it| !carried.contains(it.0)) {
@@ -188,11 +193,19 @@ impl Volume {
                 inode.version = open.version.as_ref().filter(|_| is_plain).map(|it| it.id);
             }
             let handle = self.inherit_handle(locked, (*number, open), body, is_plain);
+            // Every further open of its inode must name that backing.
+            if let Some((id, passthrough)) = open.backing.zip(self.passthrough.as_ref()) {
+                let backing = backings.entry(id).or_insert_with(|| passthrough.inherit(id));
+                handle.backing.get_or_init(|| Arc::clone(backing));
+            }
             if let Ok(inode) = locked.inodes.get(handle.inode) {
                 inode.is_unlinked = is_unlinked;
+                handle.backing.get().inspect(|it| inode.backing = Arc::downgrade(it));
             }
             self.handles.write().insert(handle.number, handle.into());
-            held.unfinished.extend(std::mem::take(&mut open.is_writer).then_some(open.node));
+            let is_cut_short =
+                std::mem::take(&mut open.is_writer) && open.writing != Writing::Saved;
+            held.unfinished.extend(is_cut_short.then_some(open.node));
         }
     }
 
@@ -321,8 +334,12 @@ impl Volume {
         sender: Sender,
         number: FileHandle,
     ) -> Result<Arc<Handle>> {
-        self.note_if_lost(sender, number).await;
-        self.handle(number)
+        let is_connections = self.note_if_lost(sender, number).await
+            && self.any_handle(number).ok().is_none_or(|lost| {
+                self.past.get().is_some_and(|it| it.connected.contains(&lost.opener))
+            });
+        // SQLite would take EIO for a damaged database, which programs then delete or rebuild.
+        if is_connections { Err(Errno::from_i32(libc::EREMOTEIO)) } else { self.handle(number) }
     }
 
     /// Returns whether it is.
@@ -365,34 +382,6 @@ impl Volume {
         match inodes.is_inherited(number) && !(is_reopened && matches!(intent, Intent::Read)) {
             true => Err(inodes.refuse(sender.thread, intent, number)),
             false => Ok(()),
-        }
-    }
-
-    /// Its program may have ignored the errors, and would put half a file in place of a whole one.
-    /// It may only go to an `empty` name, and not to one that this workstation has emptied.
-    pub(super) fn require_finished(
-        &self,
-        locked: &mut Locked,
-        moved: NodeId,
-        empty: Option<(NodeId, &Name)>,
-    ) -> Result<()> {
-        if !self.past.get().is_some_and(|it| it.unfinished.lock().contains(&moved)) {
-            return Ok(());
-        }
-        let spot =
-            empty.and_then(|(folder, name)| Some(spot_of(locked.drive.file_id(folder)?, name)));
-        if spot.is_some_and(|it| !locked.drive.judge().was_emptied_here(&it)) {
-            return Ok(());
-        }
-        let reason =
-            "the mount crashed while it was being written, so it may replace no other file";
-        locked.drive.note_refusal(locked.now, moved, None, Some(reason));
-        Err(Errno::EIO)
-    }
-
-    pub(super) fn note_rewritten(&self, node: NodeId) {
-        if self.past.get().is_some_and(|it| it.unfinished.lock().remove(&node)) {
-            self.record.add(|| Entry::Unfinished(node, false));
         }
     }
 
@@ -457,6 +446,7 @@ impl Handle {
             node: self.node,
             opener: self.opener,
             is_writer: self.writer.is_some(),
+            writing: self.writer.as_ref().map_or(Writing::Saved, |it| *it.writing.lock()),
             version: None,
             backing: self.backing.get().map(|it| it.id),
         }
@@ -464,7 +454,9 @@ impl Handle {
 }
 
 /// A connection's journal and shared memory have gone, so its locks would only keep the next one out.
-fn end_connections_to_databases(locked: &mut Locked, held: &mut Held) {
+/// Returns their processes.
+fn end_connections_to_databases(locked: &mut Locked, held: &mut Held) -> HashSet<ProcessId> {
+    let mut processes = HashSet::new();
     let mut ended = HashSet::new();
     for (node, table) in &held.locks {
         let name = locked.drive.inherited(*node).map(|it| it.name);
@@ -474,8 +466,10 @@ fn end_connections_to_databases(locked: &mut Locked, held: &mut Held) {
     }
     for handle in ended {
         if let Some(open) = held.handles.remove(&handle) {
+            processes.insert(open.opener);
             held.locks.entry(open.node).and_modify(|it| it.release_handle(handle));
         }
     }
     held.locks.retain(|_, table| !table.is_empty());
+    processes
 }

@@ -14,7 +14,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Carried, Handle, Locked, Volume};
-use crate::body::OpenDraft;
+use crate::body::{Body, OpenDraft};
+use crate::inodes::Shows;
 use crate::lock_table::Lock;
 use crate::process::{Sender, program_of};
 use crate::sqlite;
@@ -47,12 +48,19 @@ impl Volume {
         if let Err(error) = self.rehearse_successor().await {
             return format!("the old process stays, since a new one would not start: {error:#}");
         }
-        // So that writers wait only for the sync of what they write from now on.
-        let volume = self.clone();
-        spawn_blocking(move || drop(volume.pack_drafts())).await.ok();
-        let (began, mut busy) = (Instant::now(), Busy::new());
+        let (mut began, mut busy, mut has_packed) = (Instant::now(), Busy::new(), false);
         while began.elapsed() < PATIENCE {
-            if let Ok(_no_changes) = timeout(MAX_WAIT_FOR_CHANGES, self.changes.write()).await {
+            // A restart that is refused must change nothing, and hold nobody up.
+            busy = self.locked(|locked| self.busy(locked));
+            if busy.is_empty() && !std::mem::replace(&mut has_packed, true) {
+                // So that writers wait only for the sync of what they write from now on.
+                let volume = self.clone();
+                spawn_blocking(move || drop(volume.pack_drafts())).await.ok();
+                began = Instant::now();
+            }
+            if busy.is_empty()
+                && let Ok(_no_changes) = timeout(MAX_WAIT_FOR_CHANGES, self.changes.write()).await
+            {
                 let volume = self.clone();
                 busy = spawn_blocking(move || volume.leave()).await.unwrap_or_default();
             }
@@ -64,8 +72,8 @@ impl Volume {
                 "changes are waiting for the hub or the disk; try again".into()
             }
             names => format!(
-                "it is busy until these close a database, a recording, or a file that is mapped to \
-                 write or shared over SMB: {names}"
+                "it is busy until these close a database, a recording, a save that has been replaced \
+                 before its commit, or a file that is mapped to write or shared over SMB: {names}"
             ),
         }
     }
@@ -87,7 +95,9 @@ impl Volume {
 
     /// It blocks.
     fn pack_drafts(&self) -> Vec<(Arc<OpenDraft>, PackedBytes)> {
-        let drafts = Vec::from_iter(self.drafts.lock().values().cloned());
+        let mut drafts = Vec::from_iter(self.drafts.lock().values().cloned());
+        // A snapshot of a recording counts as shown to its followers.
+        self.workstation.with_drive(|drive, _| drafts.retain(|it| drive.may_carry(it.id)));
         let pack =
             |it: Arc<OpenDraft>| self.workstation.pack(&it.bytes).ok()?.map(|bytes| (it, bytes));
         drafts.into_iter().filter_map(pack).collect()
@@ -119,19 +129,40 @@ impl Volume {
         })
     }
 
+    /// Those whose files cannot be handed over for as long as they are open.
+    fn busy(&self, locked: &mut Locked) -> Busy {
+        let handles = Vec::from_iter(self.handles.read().values().cloned());
+        let is_busy = |handle: &&Arc<Handle>| {
+            let is_connections =
+                |it: &Lock| it.handle == handle.number.0 && it.is_within(sqlite::LOCK_BYTES);
+            self.locks.on(handle.node).iter().any(is_connections)
+                || match &handle.writer {
+                    Some(writer) => !self.may_carry(locked, handle, &writer.draft),
+                    None => self.would_lose_reader(locked, handle),
+                }
+        };
+        handles.iter().filter(is_busy).map(|it| it.opener.pid).collect()
+    }
+
+    /// A successor finds staged bytes only as their file's last save.
+    fn would_lose_reader(&self, locked: &mut Locked, handle: &Handle) -> bool {
+        let body = &handle.reader.body;
+        let is_carried = matches!(body, Body::Draft(it) if self.drafts.lock().contains_key(&it.id));
+        if is_carried || body.as_stored().is_some() || body.len() == 0 {
+            return false;
+        }
+        let stat = locked.drive.inherited(handle.node);
+        let shows = locked.inodes.get(handle.inode).map(|it| it.shows).ok();
+        matches!(body, Body::Colleagues(_)) || shows != stat.as_ref().and_then(Shows::last_save)
+    }
+
     fn carry_all(
         &self,
         locked: &mut Locked,
         packed: &[(Arc<OpenDraft>, PackedBytes)],
     ) -> Result<Vec<Carried>, Busy> {
         let handles = Vec::from_iter(self.handles.read().values().cloned());
-        let is_connection = |handle: &&Arc<Handle>| {
-            let is_its =
-                |it: &Lock| it.handle == handle.number.0 && it.is_within(sqlite::LOCK_BYTES);
-            self.locks.on(handle.node).iter().any(is_its)
-        };
-        let mut busy =
-            Busy::from_iter(handles.iter().filter(is_connection).map(|it| it.opener.pid));
+        let mut busy = self.busy(locked);
         let drafts = Vec::from_iter(self.drafts.lock().values().cloned());
         let mut carried = Vec::new();
         for draft in &drafts {

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::{Caller, Content, NodeId};
-use rushes_ledger::{AttributePatch, Attributes, Links};
+use rushes_ledger::{AttributePatch, Attributes, Links, Name};
 
 use super::{KernelName, Locked, Volume};
 use crate::body::unreadable;
@@ -30,7 +30,8 @@ impl Volume {
             return self.enter_made(sender, made).await;
         }
         let caller = self.identify_writer(sender).await?;
-        let opened = self.ask(|locked| self.open_to_refer(locked, &caller, source)).await?;
+        let opened =
+            self.ask(|locked| self.open_to_refer(locked, &caller, source, (folder, name))).await?;
         let (from, attributes) = opened.ok_or_else(|| refuse("it is still being recorded"))?;
         let copying = async {
             let source = self.handle(from)?;
@@ -54,9 +55,11 @@ impl Volume {
         locked: &mut Locked,
         caller: &Caller,
         number: INodeNo,
+        (folder, name): (INodeNo, &OsStr),
     ) -> Result<Option<(FileHandle, Attributes)>, Failure> {
         let stat = locked.drive.stat(locked.now, locked.inodes.node(number)?)?;
-        self.require_finished(locked, stat.node, None)?;
+        let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_encoded_bytes())?);
+        self.require_finished(locked, stat.node, Some((folder, &name)))?;
         let draft = stat.draft.filter(|it| locked.drive.sees_draft(caller.process, *it));
         if draft.is_none() && stat.growing.is_some() {
             return Ok(None);
@@ -100,6 +103,9 @@ impl Volume {
         let filled = filling.await;
         if filled.is_err() {
             self.unlink(sender, folder, name).await.ok();
+        }
+        if self.handle(from).is_ok_and(|it| self.is_unfinished(it.node)) {
+            self.mark_unfinished(node);
         }
         let closed = self.close(sender, to).await;
         // The kernel never hears of the draft's inode.

@@ -21,9 +21,11 @@ mod links;
 mod listing;
 mod loading;
 mod locks;
+mod lost_stores;
 mod names;
 mod opening;
 mod passing;
+mod patches;
 mod reading;
 mod refusals;
 mod reopening;
@@ -35,6 +37,7 @@ mod space;
 mod streams;
 mod taking_turns;
 mod twins;
+mod unfinished;
 mod unmapping;
 mod viewers;
 mod waiting;
@@ -75,7 +78,7 @@ use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
 use crate::savers::Savers;
 use crate::smb_answers::{Answer, Answers};
-use crate::takeover::Record;
+use crate::takeover::{Record, Writing};
 use crate::turns::Turns;
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
@@ -117,6 +120,8 @@ pub(crate) struct Volume {
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
     next_handle: AtomicU64,
+    /// The number of the last of the [`patches`].
+    patches: AtomicU64,
     handle_released: Notify,
 }
 
@@ -185,6 +190,8 @@ struct Writer {
     only_appends: bool,
     is_opened_as_database: bool,
     remains: Mutex<Remains>,
+    /// As the record has it.
+    writing: Mutex<Writing>,
     has_written: AtomicBool,
     written_bytes: AtomicU64,
     /// Samba has closed a replacement whose program may have been killed.
@@ -238,6 +245,7 @@ impl Volume {
             handles: RwLock::default(),
             cursors: Mutex::default(),
             next_handle: 1.into(),
+            patches: 0.into(),
             handle_released: Notify::new(),
         }
     }

@@ -19,7 +19,7 @@ use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::{Sender, doomed};
 use crate::read_mode::SAMBA;
 use crate::sqlite;
-use crate::takeover::Entry;
+use crate::takeover::{Entry, Writing};
 
 impl Volume {
     pub async fn open(
@@ -210,6 +210,7 @@ impl Volume {
                         }
                         let writer =
                             self.start_writer(locked, sender, &caller, flags, opened, None)?;
+                        *writer.writing.lock() = Writing::Begun;
                         let stat = locked.drive.stat(locked.now, node);
                         (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
                     }
@@ -271,7 +272,7 @@ impl Volume {
             self.release(number).await;
             return Err(errno);
         }
-        if writer.draft.bytes.is_empty() {
+        if *writer.writing.lock() == Writing::Begun {
             self.note_rewritten(handle.node);
         }
         Ok(self.writer_flags(number, caller))
@@ -436,6 +437,8 @@ impl Writer {
             must_empty: false.into(),
             only_appends: only_appends(flags),
             is_opened_as_database: sqlite::is_opened_so(flags),
+            writing: if flags & libc::O_TRUNC == 0 { Writing::Saved } else { Writing::Begun }
+                .into(),
             has_written: false.into(),
             written_bytes: 0.into(),
             is_closed_short: false.into(),

@@ -51,7 +51,8 @@ impl Volume {
         };
         let backing = self.inodes.lock().get(handle.inode).map(|it| it.back(made.as_ref()));
         let Ok(Some(backing)) = backing else { return false };
-        let file = handle.backing.get_or_init(|| backing).frame.file();
+        let frame = handle.backing.get_or_init(|| backing).frame.as_ref();
+        let Some(file) = frame.map(|it| it.file()) else { return false };
         let is_passed = made.is_some() && handle.reader.body.as_stored() == Some(file);
         is_passed.then(|| self.players.lock().handle_passed(handle.opener, file.root));
         is_passed

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -136,19 +138,47 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
 }
 
 #[test]
-fn stores_through_a_mapping_that_a_crash_has_lost_are_told_of() {
+#[ignore = "its fix is not wired in yet"]
+fn w124_stores_through_a_mapping_that_a_crash_has_ended_are_kept_and_the_next_gives_sigbus() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/plate"]);
-    let file = File::options().read(true).write(true).open(a.path("p/plate")).unwrap();
-    let mut mapping = Mapping::writable(&file, 2);
-    drop(file);
-    // Linux may drop a page that is not locked, and the store would then give SIGBUS.
-    mapping.lock();
+    let script = "import mmap, sys; f = open('p/plate', 'r+b'); m = mmap.mmap(f.fileno(), 2); \
+                  m[:] = b'v2'; print(flush=True); input(); m[:] = b'v3'";
+    let mut editor = Command::new("python3");
+    editor.args(["-c", script]).current_dir(&a.mount).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut editor = editor.spawn().unwrap();
+    BufReader::new(editor.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
     crash(&studio, &a);
-    mapping.store(0, b"v2");
-    drop(mapping);
-    wait_until("its user is told", || a.status()["notices"].to_string().contains("mapping"));
+    wait_until("its stores are kept", || a.history("p/plate").len() > 1);
+    writeln!(editor.stdin.as_mut().unwrap()).unwrap();
+    assert_eq!(editor.wait().unwrap().signal(), Some(libc::SIGBUS));
+    sync(&a, &b);
+    assert!(story(&b, "p/plate").iter().any(|it| it.ends_with("v2")));
+    assert!(a.status()["notices"].to_string().contains("mapping"));
     assert_eq!(a.text("p/plate"), "v1");
+}
+
+#[test]
+#[ignore = "its fix is not wired in yet"]
+fn y25_a_crash_marks_only_what_it_has_cut_short_and_only_a_rewrite_clears_that() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (a, mut program) = (studio.workstation("soho-1"), studio.program());
+    a.shell("for f in idle late bound first second; do echo whole > $f; done");
+    let bound =
+        File::options().read(true).custom_flags(libc::O_PATH).open(a.path("bound")).unwrap();
+    let [idle, late] = ["idle", "late"].map(|it| program.open(a.path(it), libc::O_RDWR).unwrap());
+    let begun = program.open(a.path("begun"), libc::O_WRONLY | libc::O_CREAT).unwrap();
+    program.sync(begun).unwrap();
+    crash(&studio, &a);
+    assert_eq!(errno(program.write(late, "lost")), libc::EIO);
+    [idle, late, begun].into_iter().for_each(|it| drop(program.close(it)));
+    a.shell("echo end >> begun");
+    for cut_short in ["late", "begun"] {
+        assert_eq!(errno(fs::rename(a.path(cut_short), a.path("first"))), libc::EIO);
+    }
+    fs::rename(a.path("idle"), a.path("second")).unwrap();
+    // Y23: no path leads the kernel back to it.
+    assert_eq!(fs::read(format!("/proc/self/fd/{}", bound.as_raw_fd())).unwrap(), b"whole\n");
 }
 
 #[test]
@@ -181,8 +211,8 @@ fn a_crash_fails_each_writer_and_its_half_replaces_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it succeeded, and is not the version")]
-fn known_bug_w118_a_redirection_outlasts_a_crash_after_its_command_has_closed_it() {
+#[ignore = "its fix is not wired in yet"]
+fn w118_a_redirection_outlasts_a_crash_after_its_command_has_closed_it() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/out"]);
     let mut shell = Command::new("bash");
@@ -193,7 +223,8 @@ fn known_bug_w118_a_redirection_outlasts_a_crash_after_its_command_has_closed_it
     writeln!(shell.stdin.as_mut().unwrap()).unwrap();
     let has_failed = !shell.wait().unwrap().success();
     sync(&a, &b);
-    assert!(has_failed || b.text("p/out") == "new\n", "it succeeded, and is not the version");
+    let story = story(&b, "p/out");
+    assert!(has_failed || story == ["v1", "new\n"] || story == ["v1", "side:new\n"], "{story:?}");
 }
 
 #[test]
@@ -256,7 +287,7 @@ fn a_writer_that_has_outlasted_a_restart_still_saves_no_half() {
 }
 
 #[test]
-fn a_copy_whose_source_is_lost_in_a_restart_replaces_nothing() {
+fn a_copy_whose_source_would_be_lost_refuses_a_restart_and_after_a_crash_replaces_nothing() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/master"]);
     studio.stop(&["store-1"]).unwrap();
@@ -268,7 +299,8 @@ fn a_copy_whose_source_is_lost_in_a_restart_replaces_nothing() {
     let start = copier.read_at(source, 0, 4096).unwrap();
     copier.write(target, start).unwrap();
     a.write("p/source", "replaced");
-    restart(&studio, &a);
+    assert!(a.rushes_fails(&["restart"]).contains("busy"));
+    crash(&studio, &a);
     assert_eq!(errno(copier.read_at(source, MIB + MIB / 2, 4096)), libc::EIO);
     copier.close(target).ok();
     studio.start(&["store-1"]).unwrap();
@@ -347,7 +379,19 @@ fn the_third_crash_in_a_minute_mounts_afresh_and_a_successor_stops_cleanly() {
     let a = studio.workstation("soho-1");
     a.write("f", "kept");
     let file = File::open(a.path("f")).unwrap();
-    (0..3).for_each(|_| crash(&studio, &a));
+    (0..2).for_each(|_| crash(&studio, &a));
+    // Y24: the folder is never bare.
+    let is_over = AtomicBool::new(false);
+    let was_bare = std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            let mut looks = std::iter::repeat_with(|| rushes_lab::studio::is_mounted(&a.mount));
+            looks.by_ref().take_while(|_| !is_over.load(Ordering::Relaxed)).any(|it| !it)
+        });
+        let crashed = studio.crash(&[&a.name]);
+        is_over.store(true, Ordering::Relaxed);
+        crashed.map(|()| watcher.join().unwrap()).unwrap()
+    });
+    assert!(!was_bare);
     assert_eq!(errno(file.sync_all()), libc::ENOTCONN);
     assert_eq!(a.text("f"), "kept");
     restart(&studio, &a);

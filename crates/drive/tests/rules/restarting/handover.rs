@@ -147,3 +147,41 @@ fn y23_a_folder_that_has_merged_is_still_known_by_its_node() {
         assert!(a.call(|drive, now| drive.lookup(now, own, &Name::new("frame").unwrap())).is_ok());
     }
 }
+
+/// What both desks see of `p/f` after two saves in these styles, with or without the hub, and a
+/// colleague's save that came first.
+fn outcome(styles: [Style; 2], [is_offline, is_outdated]: [bool; 2], hands_over: bool) -> String {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    if is_offline {
+        a.disconnect();
+    }
+    if is_outdated {
+        let colleague = process();
+        b.read(&colleague, "p/f");
+        b.write(&colleague, "p/f", "theirs");
+        sync(&mut b, &mut a);
+    }
+    a.hands_over_in_saves = hands_over;
+    let answers = [0, 1].map(|nth| a.save(&editor, "p/f", &format!("save {nth}"), styles[nth]));
+    a.connect();
+    sync(&mut a, &mut b);
+    sync(&mut a, &mut b);
+    let seen = [a.peek("p/f"), b.peek("p/f")];
+    format!("{answers:?} {seen:?} {:?} {:?}", hub.history("p/f"), b.sides("p"))
+}
+
+#[test]
+fn saves_in_every_style_come_to_the_same_with_a_new_process_between_every_two_steps() {
+    let mut differences = Vec::new();
+    for styles in Style::ALL.into_iter().flat_map(|first| Style::ALL.map(|it| [first, it])) {
+        for case in [[false, false], [false, true], [true, false], [true, true]] {
+            let [plain, handed_over] = [false, true].map(|it| outcome(styles, case, it));
+            if plain != handed_over {
+                differences.push(format!("{styles:?} {case:?}: {plain}, but {handed_over}"));
+            }
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}

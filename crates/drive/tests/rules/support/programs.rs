@@ -195,6 +195,9 @@ impl Station {
             Ok::<_, Errno>(())
         };
         for &step in style.shape().steps() {
+            if self.hands_over_in_saves {
+                self.hand_over(&[]);
+            }
             match step {
                 Step::Write { truncate } => write(self, text, truncate)?,
                 Step::WriteTemporary => write(self, &temporary, true)?,
