@@ -17,10 +17,24 @@ pub struct LockQuestion {
     pub(crate) is_unconfirmed: bool,
     /// The asker is creating a file, and would as well have opened one that was there.
     pub(crate) may_share: bool,
-    /// The asker has its own unsent save of a guarded file, or a reservation, or held the lock as it restarted.
+    /// The asker has a reservation, or held the lock as it restarted.
     pub(crate) ignores_saves: bool,
+    /// The guarded names at which it has unsent changes of its own. Two desks that both have would
+    /// otherwise refuse each other.
+    #[serde(default)]
+    pub(crate) unsent: Vec<NameKey>,
+    /// The guarded files that it has moved there, which a colleague has under other names.
+    #[serde(default)]
+    pub(crate) moved: Vec<MovedFile>,
     /// `None` while the asker has the hub, which will see that it is up to date.
     pub(crate) seen: Option<SeenOffline>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MovedFile {
+    pub file: FileId,
+    /// The asker has an unsent save of it too.
+    pub is_saved: bool,
 }
 
 impl LockQuestion {
@@ -62,4 +76,6 @@ pub enum LockObjection {
     Removed(Name),
     /// This guarded file has a version that the asker lacks.
     Newer(Name),
+    /// It is in reach, and will not say. No desk sends this.
+    Unknown,
 }

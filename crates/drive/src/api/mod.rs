@@ -7,8 +7,8 @@ mod runtime;
 mod stop;
 mod tickets;
 
-pub(crate) use colleagues::SeenOffline;
 pub use colleagues::{LockAnswer, LockObjection, LockQuestion};
+pub(crate) use colleagues::{MovedFile, SeenOffline};
 pub use desks::{DeskAnswer, DeskContent, DeskEntry, DeskQuestion, Sought};
 pub(crate) use handover::OwedBecause;
 pub use handover::{CarriedLease, CarriedLock, Handover, HandoverEntry, KeepHandover};

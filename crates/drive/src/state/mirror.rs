@@ -69,6 +69,9 @@ pub(crate) struct Listing {
     /// shown later work, so it cannot be used as it is.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_outdated: bool,
+    /// The log index at which a file last left its name there. An entry's index ends with the process.
+    #[serde(default)]
+    pub left_at: u64,
     #[serde(skip)]
     pub freshness: Freshness,
     /// The log index of its latest whole listing's first page.
@@ -241,6 +244,10 @@ impl Mirror {
             // It has lost this name, but may have another here that a slower answer will bring.
             self.remove(occupant, self.entries.as_of(occupant).unwrap_or(0));
         }
+        let left = self.entry(entry.id).filter(|old| old.place().spot() != spot);
+        if let Some(folder) = left.map(|it| it.parent) {
+            self.note_left(folder, index);
+        }
         if is_known && self.entry(entry.id).is_some_and(|old| old.parent != entry.parent) {
             self.remove(entry.id, index);
         } else if is_known {
@@ -258,6 +265,7 @@ impl Mirror {
             && !self.is_known_since(file, index)
         {
             self.forget(file);
+            self.note_left(folder, index);
         }
         if self.listings.contains_key(&folder) {
             self.note_absence(Absence::FromFolder { folder, file }, index);
@@ -269,6 +277,7 @@ impl Mirror {
         // Its file may have another name here, which a slower answer will bring.
         if let Some(file) = self.at(&spot).filter(|file| !self.is_known_since(*file, index)) {
             self.remove(file, self.entries.as_of(file).unwrap_or(0));
+            self.note_left(spot.folder, index);
         }
         self.note_absence(Absence::OfAnything(spot), index);
     }
@@ -296,8 +305,18 @@ impl Mirror {
     pub fn forget_indexes(&mut self) {
         self.entries.forget_indexes();
         self.listings.values_volatile().for_each(|listing| listing.listed_at = 0);
+        let dated = self.listings.iter().filter(|(_, it)| it.left_at > 0).map(|(id, _)| *id);
+        for folder in Vec::from_iter(dated) {
+            self.listings.edit(&folder).into_iter().for_each(|it| it.left_at = 0);
+        }
         self.absences.clear();
         self.absence_order.clear();
+    }
+
+    fn note_left(&mut self, folder: FileId, index: u64) {
+        if self.listings.get(&folder).is_some_and(|it| it.left_at < index) {
+            self.listings.edit(&folder).into_iter().for_each(|it| it.left_at = index);
+        }
     }
 
     fn remove(&mut self, file: FileId, index: u64) {

@@ -29,6 +29,8 @@ use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, 
 pub(super) struct Office {
     /// Each with its workstation's name.
     colleagues: BTreeMap<MachineId, (String, User)>,
+    /// Those that may have rights which that list lacks, by their own word.
+    claimants: BTreeMap<MachineId, (String, User)>,
     attempts: Attempts,
     drift: Drift,
     /// Programs locked these exclusively under the last process, and colleagues have yet to be asked about them.
@@ -50,8 +52,11 @@ enum Drift {
 
 impl Office {
     fn is_editor(&self, colleague: MachineId, project: FileId) -> bool {
-        let user = self.colleagues.get(&colleague).map(|(_, user)| user);
-        user.is_some_and(|it| it.access(project) >= Some(Access::Editor))
+        self.known_as(colleague).any(|(_, it)| it.access(project) >= Some(Access::Editor))
+    }
+
+    fn known_as(&self, colleague: MachineId) -> impl Iterator<Item = &(String, User)> {
+        self.colleagues.get(&colleague).into_iter().chain(self.claimants.get(&colleague))
     }
 }
 
@@ -60,6 +65,14 @@ impl Drive {
     pub fn set_colleagues(&mut self, colleagues: BTreeMap<MachineId, (String, User)>) {
         self.locks.office.colleagues = colleagues;
         self.mirror.read_only.desks.is_top_current = false;
+    }
+
+    /// The machine contests locks as `claim` says, whatever the list does. It may read nothing by that.
+    pub fn set_claimant(&mut self, id: MachineId, claim: Option<(String, User)>) {
+        match claim {
+            Some(claim) => self.locks.office.claimants.insert(id, claim),
+            None => self.locks.office.claimants.remove(&id),
+        };
     }
 
     pub(crate) fn colleague(&self, id: MachineId) -> Option<&User> {
@@ -210,9 +223,11 @@ impl Drive {
         if self.is_viewer(project) {
             return Ok(());
         }
+        let hubs = file.and_then(|it| Some(self.contested_project(self.mirror.entry(it)?.parent)));
         let mut attempts = std::mem::take(&mut self.locks.office.attempts);
-        let progress = attempts
-            .advance(now.steady, lock.clone(), |it| self.locks.office.is_editor(it, project));
+        let progress = attempts.advance(now.steady, lock.clone(), |it| {
+            hubs.iter().chain([&project]).any(|of| self.locks.office.is_editor(it, *of))
+        });
         self.locks.office.attempts = attempts;
         match progress {
             Progress::Clear => Ok(()),
@@ -258,9 +273,9 @@ impl Drive {
             broken: self.lock_file_deleted_at(&place.spot()),
             is_unconfirmed: making.is_some(),
             may_share,
-            ignores_saves: is_inherited
-                || self.has_reserved(now, place, file)
-                || self.unsent_among(&guarded).is_some(),
+            ignores_saves: is_inherited || self.has_reserved(now, place, file),
+            unsent: self.unsent_names(&guarded),
+            moved: self.moved_among(&guarded),
             seen: (!self.online).then(|| self.seen_of(&guarded)),
         }
     }
@@ -283,13 +298,16 @@ impl Drive {
         by: MachineId,
         objection: LockObjection,
     ) -> String {
-        let known = self.locks.office.colleagues.get(&by);
+        let known = self.locks.office.known_as(by).next();
         let (desk, user) = known.map_or(("its desk", "a colleague"), |it| (&*it.0, &*it.1.name));
         let cause = match objection {
             LockObjection::Held => format!("{user} has this lock on {desk}"),
             LockObjection::Reserved => format!("{user} has reserved this on {desk}"),
             LockObjection::Unsent(name) => {
-                let saved = self.path_to(&Place { folder: place.folder, name: name.clone() });
+                let moved = self.moved_among(&self.guarded_by(place, true)).into_iter();
+                let mut former = moved.filter_map(|it| self.mirror.entry(it.file));
+                let folder = former.find(|it| it.name == name).map_or(place.folder, |it| it.parent);
+                let saved = self.path_to(&Place { folder, name: name.clone() });
                 format!(
                     "{user} has saved {name} on {desk}, and keeps its lock until that commits; \
                      read it at /{OFFICE_NAME}/{desk}{saved}"
@@ -298,6 +316,9 @@ impl Drive {
             LockObjection::Removed(name) => format!(
                 "{desk} knows that {name} has been renamed, emptied or deleted, which shows here \
                  when the hub is back"
+            ),
+            LockObjection::Unknown => format!(
+                "{desk} does not know this workstation yet, and will not say which locks it has"
             ),
             LockObjection::Newer(name) => {
                 format!(

@@ -1,5 +1,6 @@
 //! Locks among desks that have lost the hub, and can reach each other.
 
+mod following;
 mod guarding;
 mod interleavings;
 mod unanswered;

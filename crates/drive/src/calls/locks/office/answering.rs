@@ -24,8 +24,12 @@ impl Drive {
         let folder = self.folder_at_end_of(&question.way);
         let folder =
             folder.filter(|it| self.locks.office.is_editor(asker, self.contested_project(*it)));
-        let Some(folder) = folder else { return LockAnswer::Free };
-        let place = Place { folder, name: question.name.clone() };
+        let named = folder.map(|folder| Place { folder, name: question.name.clone() });
+        let own = question.file.and_then(|it| self.contested_place(asker, it));
+        let moved = self.moved_objection(asker, question).filter(|_| !question.ignores_saves);
+        let Some(place) = named.clone().or(own.clone()) else {
+            return moved.map_or(LockAnswer::Free, LockAnswer::Refused);
+        };
         let lock = Wanted { file: question.file, ..Wanted::name(&place) };
         if question.may_share && self.is_only_flocked(&lock.spot) {
             return LockAnswer::Free;
@@ -47,13 +51,14 @@ impl Drive {
             None => self.objection_to_name(&lock.spot, question),
         };
         // An online asker hears of it from the hub.
-        let is_reserved = question.seen.is_some() && self.has_reserved(now, &place, question.file);
-        let objection =
-            objection.or(is_reserved.then_some(LockObjection::Reserved)).or_else(|| {
-                let guarded = self.guarded_by(&place, question.file.is_some());
-                self.guards_objection(folder, &guarded, question.seen.as_ref())
-                    .filter(|_| !question.ignores_saves)
-            });
+        let is_reserved = question.seen.is_some()
+            && named.iter().chain(&own).any(|it| self.has_reserved(now, it, question.file));
+        let objection = objection
+            .or(is_reserved.then_some(LockObjection::Reserved))
+            .or_else(|| {
+                self.guards_objection(&named.filter(|_| !question.ignores_saves)?, question)
+            })
+            .or(moved);
         match objection {
             Some(objection) => LockAnswer::Refused(objection),
             None if self.locks.office.attempts.contest(now.steady, &lock, goes_first) => {
@@ -64,6 +69,19 @@ impl Drive {
                 makings => LockAnswer::Abandoned(makings),
             },
         }
+    }
+
+    /// Where a file is on this desk, if the asker may edit it there.
+    pub(super) fn contested_place(&self, asker: MachineId, file: FileId) -> Option<Place> {
+        let last = self
+            .queue
+            .index
+            .files
+            .all(&file)
+            .rev()
+            .find_map(|turn| Some(self.queue.ops[&turn].filling()?.0.clone()));
+        let place = last.or_else(|| Some(self.mirror.entry(file)?.place()))?;
+        self.locks.office.is_editor(asker, self.contested_project(place.folder)).then_some(place)
     }
 
     /// From the deepest folder whose id is known here, it goes by names.

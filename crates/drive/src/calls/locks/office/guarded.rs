@@ -1,17 +1,16 @@
 //! The files that a lock guards, and what this desk has of them that a colleague may lack.
 //!
 //! A lock guards its own file. A lock's name guards the files with its stem: `bin.lck` guards `bin.avb`.
+//! A file that one desk has moved is found on the other by its id.
 
+use rushes_format::MachineId;
 use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot};
 
-use crate::api::SeenOffline;
+use crate::api::{MovedFile, SeenOffline};
 use crate::state::mirror::Freshness;
 use crate::state::queue::Turn;
 use crate::state::{next_key, spot_of};
-use crate::{Drive, LockObjection};
-
-/// The frames of a sequence begin with its stem too, and programs wait while they are passed.
-const MAX_NAMES_SEARCHED: usize = 4096;
+use crate::{Drive, LockObjection, LockQuestion};
 
 fn stem(key: &[u8]) -> &[u8] {
     key.iter().rposition(|it| *it == b'.').filter(|dot| *dot > 0).map_or(key, |dot| &key[..dot])
@@ -30,8 +29,7 @@ impl Drive {
             let prefix = [&bare.key.0[..], b"."].concat();
             let start = Spot { key: NameKey(prefix.clone()), ..bare.clone() };
             let later = std::iter::successors(self.next_spot(&start), |it| self.next_spot(it));
-            let alike =
-                later.take_while(|it| it.key.0.starts_with(&prefix)).take(MAX_NAMES_SEARCHED);
+            let alike = later.take_while(|it| it.key.0.starts_with(&prefix));
             guarded.extend(alike.filter(|it| stem(&it.key.0) == bare.key.0));
             guarded.push(bare);
             let is_work =
@@ -57,7 +55,7 @@ impl Drive {
     }
 
     /// A held change does not count: whoever it waits for may need the lock.
-    pub(super) fn unsent_among(&self, guarded: &[Spot]) -> Option<LockObjection> {
+    fn unsent_among(&self, guarded: &[Spot]) -> Option<LockObjection> {
         guarded.iter().find_map(|spot| {
             let shown = self.shown_at(spot).filter(|it| it.saved.is_some());
             let shown = shown.or_else(|| self.shown_before(spot, Turn::MAX));
@@ -74,11 +72,28 @@ impl Drive {
         })
     }
 
+    pub(super) fn unsent_names(&self, guarded: &[Spot]) -> Vec<NameKey> {
+        let is_unsent = |it: &&Spot| self.unsent_among(std::slice::from_ref(it)).is_some();
+        guarded.iter().filter(is_unsent).map(|it| it.key.clone()).collect()
+    }
+
+    /// Those that the hub has elsewhere.
+    pub(super) fn moved_among(&self, guarded: &[Spot]) -> Vec<MovedFile> {
+        let moved = |spot: &Spot| {
+            let shown = self.shown_at(spot)?;
+            let entry = self.mirror.entry(shown.file).filter(|it| it.place().spot() != *spot)?;
+            Some(MovedFile { file: entry.id, is_saved: shown.version() != Some(entry.made_by) })
+        };
+        guarded.iter().filter_map(moved).collect()
+    }
+
     pub(super) fn seen_of(&self, guarded: &[Spot]) -> SeenOffline {
         let entries = || guarded.iter().filter_map(|it| self.committed_at(it));
+        let moved =
+            self.moved_among(guarded).into_iter().filter_map(|it| self.mirror.entry(it.file));
         SeenOffline {
             index: self.position().index,
-            versions: entries().map(|it| (it.id, it.version)).collect(),
+            versions: entries().chain(moved).map(|it| (it.id, it.version)).collect(),
             filled: entries()
                 .filter(|it| is_filled(it))
                 .map(|it| (it.id, it.name.clone()))
@@ -86,34 +101,59 @@ impl Drive {
         }
     }
 
-    /// Why an asker would not find in `folder` what the last holder left.
+    /// Why an asker would not find beside `lock` what the last holder left.
     pub(super) fn guards_objection(
         &self,
-        folder: FileId,
-        guarded: &[Spot],
-        seen: Option<&SeenOffline>,
+        lock: &Place,
+        question: &LockQuestion,
     ) -> Option<LockObjection> {
-        self.unsent_among(guarded).or_else(|| {
-            let (seen, entries) = (seen?, guarded.iter().filter_map(|it| self.committed_at(it)));
+        let mut guarded = self.guarded_by(lock, question.file.is_some());
+        guarded.retain(|it| !question.unsent.contains(&it.key));
+        self.unsent_among(&guarded).or_else(|| {
+            let seen = question.seen.as_ref()?;
+            let entries = guarded.iter().filter_map(|it| self.committed_at(it));
             let newer = entries.filter(|it| is_filled(it)).find(|it| self.is_news(it, seen));
             newer.map(|it| LockObjection::Newer(it.name.clone())).or_else(|| {
-                let mut filled = seen.filled.iter();
-                let (_, name) = filled
-                    .find(|(file, name)| self.has_gone(*file, spot_of(folder, name), seen))?;
+                let (_, name) = seen.filled.iter().find(|(file, name)| {
+                    let spot = spot_of(lock.folder, name);
+                    !question.unsent.contains(&spot.key) && self.has_gone(*file, spot, seen)
+                })?;
                 Some(LockObjection::Removed(name.clone()))
+            })
+        })
+    }
+
+    /// Likewise, for the files that it has moved there. It has settled their names, so only saves count.
+    pub(super) fn moved_objection(
+        &self,
+        asker: MachineId,
+        question: &LockQuestion,
+    ) -> Option<LockObjection> {
+        question.moved.iter().filter(|it| !it.is_saved).find_map(|moved| {
+            let place = self.contested_place(asker, moved.file)?;
+            let (entry, shown) = (self.mirror.entry(moved.file), self.shown_at(&place.spot()));
+            let is_saved = shown.and_then(|it| it.version()) != entry.map(|it| it.made_by);
+            let unsent = self.unsent_among(&[place.spot()]).filter(|_| is_saved);
+            unsent.or_else(|| {
+                let (entry, seen) = entry.filter(|it| is_filled(it)).zip(question.seen.as_ref())?;
+                self.is_news(entry, seen).then(|| LockObjection::Newer(entry.name.clone()))
             })
         })
     }
 
     /// Whether the hub has said, since the asker last heard it, that the file has no content there.
     fn has_gone(&self, file: FileId, spot: Spot, seen: &SeenOffline) -> bool {
+        let listing = self.mirror.listings.get(&spot.folder).filter(|it| it.complete);
+        let has_lost_any = listing.is_some_and(|it| it.left_at > seen.index);
         let Some(entry) = self.mirror.entry(file) else {
-            let listing = self.mirror.listings.get(&spot.folder).filter(|it| it.complete);
-            return self.mirror.has_left_since(spot.folder, file, seen.index)
+            return has_lost_any
+                || self.mirror.has_left_since(spot.folder, file, seen.index)
                 || listing.is_some_and(|it| it.listed_at > seen.index);
         };
-        (entry.place().spot() != spot || entry.content == Content::Empty)
-            && (self.is_news(entry, seen) || self.mirror.is_known_since(file, seen.index))
+        let has_moved = entry.place().spot() != spot;
+        (has_moved && has_lost_any)
+            || (has_moved || entry.content == Content::Empty)
+                && (self.is_news(entry, seen) || self.mirror.is_known_since(file, seen.index))
     }
 
     pub(super) fn is_news(&self, entry: &Entry, seen: &SeenOffline) -> bool {

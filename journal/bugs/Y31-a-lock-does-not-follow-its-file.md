@@ -1,0 +1,23 @@
+# Y31: In a cut office, a lock and its guard did not follow their file
+
+**Found by** an independent test of release 1. It includes K17.
+
+**How it showed.** With the hub away, a colleague got a lock that was held, or that an unsent edit should have kept.
+
+| If | Because | Now |
+|---|---|---|
+| They moved the file to a new folder | An unknown folder was answered `Free` | The file is found by its id |
+| They renamed it | Only the new name was searched for saves | A question lists the files that its asker has moved |
+| They had exported a file with the same stem | One unsent file excused all | A question lists the unsent names, and only those are passed over |
+| 4,096 frames had the same stem | The search stopped there | It goes to the end |
+| The desk that had deleted the file restarted | Only memory held the deletion's index | A listing records when a file last left it |
+
+**Test.** `locks::office::following::*`. Five of the six failed without the fix, and the sixth shows that a free lock is given.
+
+**Tried.** For the restart, objecting whenever this desk's position is later would refuse a colleague's own new file for the
+whole outage, if this desk had not been following the folder. Skipping the frames needs an index by stem, since `shot.3ds`
+sorts among them, and the view's pages have none.
+
+**Cost.** A question about a lock file passes every name with its stem, under the drive's lock. That happens only while a desk
+is adrift. A deletion also writes its folder's row. Release 1 ignores the new fields, so two desks that both have unsent
+saves of a file refuse the newer one its lock.
