@@ -16,6 +16,8 @@ readers were forgotten only hourly.
   cannot remember errs towards a conflict.
 - What must really copy every record, as a colleague's rename does, reads only that name's rows, 64 at a time.
 - A thousand new rows start a pruning at once, so such a copy is of about as many records as there are live readers.
+- Whatever else may stop the drive, a lease that is ten seconds old is renewed by a thread with its own connection
+  (`workstation/src/submit/renewing.rs`). So a mount that is stuck but running keeps its locks.
 
 **Test.** `scale::bounds::y33_*`. The first failed without the fix. The second compares an editor among 150 readers with
 one alone, and passed before too.

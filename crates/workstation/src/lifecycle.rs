@@ -121,7 +121,7 @@ impl Workstation {
         parts.spawn(run_tasks(parts.clone(), tasks, notices));
         parts.spawn(follow::run(parts.clone(), feed));
         parts.spawn(neighbours::run(parts.clone(), small_read_receiver));
-        parts.spawn(submit::run(parts.clone()));
+        parts.spawn(submit::run(parts.clone(), (enrolment.clone(), identity.clone())));
         parts.spawn(follow::watch_enrolment(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
         parts.spawn(publish::freeing::run(parts.clone()));

@@ -1,16 +1,21 @@
 //! Sends the queue to the hub. Whatever is saved while batches are in flight joins the next one.
 
+mod renewing;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rushes_drive::Drive;
-use rushes_hub_api::{Answered, HubError};
+use rushes_hub_api::{Answered, Enrolment, HubError};
 use rushes_ledger::{OpId, Outcome, Submission};
+use rushes_wire::Identity;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::renewing::Leases;
 use crate::Parts;
 
 /// Enough that a save seldom waits a round trip for another's reply.
@@ -36,9 +41,13 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// When the first batch set out that the hub could not record, until it can again.
 type StalledSince = Arc<watch::Sender<Option<Instant>>>;
 
-pub(crate) async fn run(parts: Arc<Parts>) {
-    let stalled = StalledSince::default();
-    tokio::join!(keep_sending(&parts, &stalled), follow_stalls(&parts, &stalled));
+pub(crate) async fn run(parts: Arc<Parts>, machine: (Enrolment, Identity)) {
+    let (stalled, granted) = (StalledSince::default(), Arc::default());
+    tokio::join!(
+        keep_sending(&parts, &stalled, &granted),
+        follow_stalls(&parts, &stalled),
+        renewing::run(&parts, &granted, machine),
+    );
 }
 
 /// Tells the drive once a stall has lasted, so that nobody waits for a commit any longer.
@@ -69,7 +78,7 @@ async fn follow_stalls(parts: &Parts, stalled: &StalledSince) {
 }
 
 /// Leases have places of their own, as changes may hold theirs for as long as the bucket is away.
-async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince) {
+async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince, granted: &Arc<Mutex<Leases>>) {
     let (mut changes, mut leases, mut paid_until) =
         (JoinSet::new(), JoinSet::new(), Instant::now());
     loop {
@@ -93,7 +102,14 @@ async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince) {
             paid_until = paid_until.max(Instant::now()) + rest;
             // In a stream the next `close` syncs the journal, and would queue behind a sync made here.
             let patience = wait.map_or(Duration::ZERO, |_| MAX_SYNC_PATIENCE);
-            in_flight.spawn(send(parts.clone(), stalled.clone(), batch, history, patience));
+            in_flight.spawn(send(
+                parts.clone(),
+                stalled.clone(),
+                granted.clone(),
+                batch,
+                history,
+                patience,
+            ));
         }
         tokio::select! {
             Some(_) = changes.join_next() => {}
@@ -108,6 +124,7 @@ async fn keep_sending(parts: &Arc<Parts>, stalled: &StalledSince) {
 async fn send(
     parts: Arc<Parts>,
     stalled: StalledSince,
+    granted: Arc<Mutex<Leases>>,
     mut batch: Vec<Submission>,
     (position, losses): (rushes_ledger::Position, u64),
     patience: Duration,
@@ -131,6 +148,7 @@ async fn send(
         following.expect(answered.position);
         parts.waiting.note_verdicts();
         for (submission, outcome) in part.iter().zip(&answered.value) {
+            granted.lock().note(sent.into_std(), &submission.operation.change, outcome);
             if matches!(outcome, Outcome::Held(rushes_ledger::Hold::NoReceipt)) {
                 crate::publish::archive::note_refused(&parts, submission);
             }

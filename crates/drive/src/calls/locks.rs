@@ -113,6 +113,12 @@ struct Lock {
     is_presumed: bool,
 }
 
+impl Lock {
+    fn is_leased(&self) -> bool {
+        self.held.is_some() || self.unlocking.is_some() || self.is_presumed
+    }
+}
+
 impl Locks {
     pub fn is_held(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
@@ -152,11 +158,15 @@ impl Locks {
 
     /// Adds what the hub must know of each lock besides its id.
     pub fn describe(&self, batch: &mut [Submission]) {
-        for Submission { operation, carries_lock, locks_name, claims_name, .. } in batch {
+        for Submission {
+            operation, carries_lock, reclaims_lock, locks_name, claims_name, ..
+        } in batch
+        {
             if let Change::Lock { file, .. } = &operation.change
                 && let Some(lock) = self.files.get(file)
             {
                 *carries_lock = lock.carrying == Some(operation.id);
+                *reclaims_lock = self.is_reclaiming(*file);
                 locks_name.clone_from(&lock.name);
                 claims_name.clone_from(&lock.claim);
             }
@@ -548,12 +558,12 @@ impl Drive {
         lock
     }
 
+    pub fn wants_lease(&self, file: FileId) -> bool {
+        self.locks.files.get(&file).is_some_and(Lock::is_leased)
+    }
+
     pub(crate) fn renew_locks(&mut self, now: Now) {
-        let leased = self
-            .locks
-            .files
-            .iter()
-            .filter(|(_, it)| it.held.is_some() || it.unlocking.is_some() || it.is_presumed);
+        let leased = self.locks.files.iter().filter(|(_, it)| it.is_leased());
         let leased: Vec<_> = leased.map(|(file, _)| *file).collect();
         self.locks.next_renewal = (!leased.is_empty()).then(|| now.steady + RENEWAL_INTERVAL);
         if self.online && self.locks.renewal.and_then(|(id, _)| self.queue.turn_of(id)).is_none() {
@@ -598,6 +608,8 @@ impl Drive {
         // A program that locked it offline has had it for longer than the hub knows.
         let taken = self.locks.holders(*file).filter_map(|it| self.locks.exclusive.get(&it));
         let since = taken.min().copied().unwrap_or(self.queue.next_turn);
+        let is_withheld = matches!(change, Change::Lock { .. })
+            && self.locks.note_reclaims_outcome(now, *file, outcome);
         let Some(lock) = self.locks.files.get_mut(file) else { return };
         lock.unlocking.take_if(|unlocking| *unlocking == id);
         if let (Some(Verdict::Done), Change::Lock { .. }) = (verdict, change) {
@@ -627,7 +639,7 @@ impl Drive {
                     (lock.refusal, lock.is_presumed) = (None, false);
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
-                None if outcome.is_some() => {
+                None if outcome.is_some() && !is_withheld => {
                     lock.refusal = Some(Errno::Locked.because("the hub is holding changes to it"));
                 }
                 None => {}
@@ -644,6 +656,7 @@ impl Drive {
         let Some(lock) = lock else { return };
         lock.given_up = None;
         let was_held = lock.held.take().is_some() | std::mem::take(&mut lock.is_presumed);
+        self.locks.owed.lost.extend(was_held.then_some((file, Duration::ZERO)));
         // A name's holder is still owed its lock, so that is asked for again anyway.
         if was_held && lock.name.is_none() {
             let lapsed = self.locks.holders.of(file).filter(|_| lock.is_inherited);

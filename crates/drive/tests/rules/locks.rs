@@ -452,3 +452,34 @@ fn w32_a_backup_is_locked_from_the_step_that_shows_it() {
     unlock(&mut a, &anns);
     bobs.iter().for_each(|it| assert_eq!(lock(&mut b, it, LockMode::Exclusive), Ok(())));
 }
+
+#[test]
+fn w56_a_holder_asks_for_its_lock_back_for_as_long_as_a_restored_hub_withholds_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, anns) = (hub.back_up(), open(&mut a, "p/f"));
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    hub.restore(backup);
+    a.connect();
+    let mut held_count = 0;
+    for _ in 0..8 {
+        a.divert_next_batch = true;
+        a.run();
+        match a.diverted.first().map(|it| &it.operation) {
+            Some(&rushes_ledger::Operation { id, change: Change::Lock { .. }, .. }) => {
+                let held = rushes_ledger::Outcome::Held(rushes_ledger::Hold::Behind(id));
+                a.diverted.clear();
+                a.drive.handle_outcomes(a.now(), hub.position(), [(id, held)]);
+                held_count += 1;
+            }
+            Some(_) => a.answer_only_first(),
+            None => {}
+        }
+        hub.pass(Duration::from_secs(1));
+    }
+    a.divert_next_batch = false;
+    a.sync();
+    b.connect();
+    let bobs = open(&mut b, "p/f");
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    assert!(held_count > 1);
+}

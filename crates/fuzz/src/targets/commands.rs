@@ -161,6 +161,7 @@ pub fn requests() -> Vec<Request> {
         abandoned: vec![op(3)],
         replaces_folder: None,
         carries_lock: false,
+        reclaims_lock: false,
         locks_name: None,
         claims_name: None,
         proof: rushes_ledger::Proof {

@@ -89,6 +89,12 @@ impl HubClient {
         Ok(Self::start(enrolment, &enrolment.identity()?, None, &CancellationToken::new()))
     }
 
+    /// For the same process, but run by the present runtime, so it works while the first one's is busy.
+    pub fn with_own_connection(&self, enrolment: &Enrolment, identity: &Identity) -> Self {
+        let own = Self::start(enrolment, identity, None, &CancellationToken::new());
+        Self { occupant: self.occupant, ..own }
+    }
+
     fn start(
         enrolment: &Enrolment,
         identity: &Identity,

@@ -21,6 +21,11 @@ impl Replica {
         self.shared.has_room_for_locks() && !self.shared.log.header().withholds_locks
     }
 
+    /// Meanwhile a holder may have its own back.
+    pub fn gives_locks_back(&self) -> bool {
+        self.shared.has_room_for_locks()
+    }
+
     /// Whether there is room for anything that goes into the log without waiting for the bucket.
     pub fn takes_unrecorded(&self) -> bool {
         self.shared.takes_unrecorded()

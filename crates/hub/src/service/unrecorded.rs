@@ -108,14 +108,25 @@ impl Service {
                 true => rationing.turn().await,
                 false => None,
             };
+        let (grants, gives_back) = (self.replica.grants_locks(), self.replica.gives_locks_back());
         let hold = |it: &Submission| match is_afforded(it) {
-            true => hold_if_lock(it).filter(|_| !self.replica.grants_locks()),
+            true => hold_if_lock(it).filter(|_| !(grants || it.reclaims_lock && gives_back)),
             false => Some(Outcome::Held(Hold::BucketFull)),
         };
         let holds = Vec::from_iter(submissions.iter().map(hold));
         let others = submissions.into_iter().zip(&holds).filter(|(_, hold)| hold.is_none());
-        let (if_unanswered, others) = others.map(|(it, _)| (hold_if_lock(&it), it)).unzip();
-        let (position, judged) = self.judge_all(actor, others, if_unanswered).await?;
+        let (if_unanswered, others): (Vec<_>, _) =
+            others.map(|(it, _)| (hold_if_lock(&it), it)).unzip();
+        // What stands in a holder's way may be a lease or a version from the past, so it must ask again.
+        let if_refused = if grants { Vec::new() } else { if_unanswered.clone() };
+        let (position, mut judged) = self.judge_all(actor, others, if_unanswered).await?;
+        for (outcome, hold) in judged.iter_mut().zip(if_refused) {
+            if let (Outcome::Decided { verdict: Verdict::Refused(_), .. }, Some(hold)) =
+                (&outcome, hold)
+            {
+                *outcome = hold;
+            }
+        }
         let mut judged = judged.into_iter();
         Ok((position, holds.into_iter().filter_map(|it| it.or_else(|| judged.next())).collect()))
     }

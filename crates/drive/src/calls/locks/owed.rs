@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::{FileId, LockMode, OpId};
+use rushes_ledger::{FileId, LockMode, OpId, Outcome, Verdict};
 
 pub(super) use crate::OwedBecause as Cause;
 use crate::state::tracked::Tracked;
@@ -11,10 +11,13 @@ use crate::{Drive, NodeId, Now, ProcessId};
 
 /// Each waits for its file's own saves, and then for the hub's answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const WITHHELD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Owed {
     pub nodes: Tracked<NodeId, Debt>,
+    /// The leases of theirs that the hub has lost, each with when it may next be asked for.
+    pub lost: BTreeMap<FileId, Duration>,
     pub due: Option<Duration>,
 }
 
@@ -63,6 +66,29 @@ impl Owed {
     }
 }
 
+impl super::Locks {
+    pub(super) fn is_reclaiming(&self, file: FileId) -> bool {
+        self.owed.lost.contains_key(&file)
+            && self.holders(file).any(|it| self.owed.cause(it).is_some())
+    }
+
+    /// Returns whether the hub is withholding a lock that it has lost. Its holder must not give up on that.
+    pub(super) fn note_reclaims_outcome(
+        &mut self,
+        now: Now,
+        file: FileId,
+        outcome: Option<&Outcome>,
+    ) -> bool {
+        let is_withheld = matches!(outcome, Some(Outcome::Held(_))) && self.is_reclaiming(file);
+        if is_withheld {
+            self.owed.lost.insert(file, now.steady + WITHHELD_RETRY_INTERVAL);
+        } else if let Some(Outcome::Decided { verdict: Verdict::Refused(_), .. }) = outcome {
+            self.owed.lost.remove(&file);
+        }
+        is_withheld
+    }
+}
+
 impl Drive {
     /// The node is now `file`. It keeps its old lock too, which may be that of a name in mid-save.
     pub(crate) fn carry_lock(&mut self, node: NodeId, file: FileId) {
@@ -96,6 +122,9 @@ impl Drive {
                 }
             }
         }
+        if self.locks.owed.is_empty() {
+            self.locks.owed.lost.clear();
+        }
         let is_waiting = self.online && !self.locks.owed.nodes.is_empty();
         self.locks.owed.due = is_waiting.then(|| now.steady + RETRY_INTERVAL);
     }
@@ -110,7 +139,10 @@ impl Drive {
             self.leave_names(now, node, None);
             return true;
         };
-        if is_refused && [shown.file, shown.place.spot().lock_id()].map(Some).contains(&asked) {
+        let ids = [shown.file, shown.place.spot().lock_id()];
+        if ids.iter().any(|it| self.locks.owed.lost.get(it).is_some_and(|at| now.steady < *at)) {
+            return false;
+        } else if is_refused && ids.map(Some).contains(&asked) {
             if cause != Cause::Lost {
                 let text = "is locked on this workstation only: a colleague had locked or saved it \
                             by the time that the hub could be asked";
