@@ -12,7 +12,7 @@ use crate::{
     Place, Refusal, Submission, TablesMut, User, Verdict, VersionKind, keys,
 };
 
-/// How many of a kept folder's files are looked at to find whom to tell.
+/// How many of a kept folder's files were looked at to find whom to tell, before the ninth edition.
 const MAX_AUTHORS_TOLD: usize = 64;
 
 /// Where something put in a folder would land. Finding it changes nothing.
@@ -259,6 +259,21 @@ impl<T: TablesMut> Step<'_, T> {
         self.trash_folder(op, &stored, Some(since))
     }
 
+    /// Each once, in the order of their files.
+    fn authors_in(&self, folder: FileId) -> Vec<String> {
+        let (mut authors, mut next) = (Vec::new(), Some(Cursor::default()));
+        while let Some(from) = next {
+            let page = self.tables.rows::<Stored>(&keys::children(folder), &from, MAX_AUTHORS_TOLD);
+            for user in page.items.into_iter().map(|it| it.entry.author.user) {
+                if !authors.contains(&user) {
+                    authors.push(user);
+                }
+            }
+            next = page.next.filter(|_| self.rules >= crate::Rules::Ninth);
+        }
+        authors
+    }
+
     pub(super) fn trash_folder(
         &mut self,
         op: &Op,
@@ -268,11 +283,9 @@ impl<T: TablesMut> Step<'_, T> {
         let (id, author) = (stored.entry.id, &op.caller.author);
         self.require_project_control(op, stored)?;
         self.require_nothing_reserved_below(op.caller, id)?;
-        let inside = self.tables.rows(&keys::children(id), &Cursor::default(), MAX_AUTHORS_TOLD);
-        let inside: Vec<Stored> = inside.items;
-        if !inside.is_empty() {
-            let authors = inside.iter().map(|child| &child.entry.author);
-            let users: Vec<_> = authors.chain([author]).map(|author| &*author.user).collect();
+        let authors = self.authors_in(id);
+        if !authors.is_empty() {
+            let users = Vec::from_iter(authors.iter().chain([&author.user]).map(|it| &**it));
             self.notify(author, &users, &stored.entry, NoticeKind::FolderKept);
             if since.is_some() {
                 let (version, author, committed) =

@@ -131,7 +131,16 @@ impl<T: TablesMut> Step<'_, T> {
                 let entry = Some(&stored.entry).filter(|it| it.has_grown_from(seen))?;
                 self.tables.version(entry.id, entry.version)
             };
-            let version = self.tables.version_made_by(&stored, seen).or_else(grown)?;
+            // Not finding it would pass for a lost race.
+            let older = || {
+                let end = stored.history_length.saturating_sub(MAX_HISTORY_SEARCH as u64);
+                let numbers = (1..=end).rev().take_while(|_| self.rules >= crate::Rules::Ninth);
+                let mut versions =
+                    numbers.filter_map(|it| self.tables.version(stored.entry.id, it));
+                versions.find(|it| it.op == seen && it.content.is_some())
+            };
+            let version =
+                self.tables.version_made_by(&stored, seen).or_else(grown).or_else(older)?;
             Some((stored, version))
         };
         let present = self.file_at(site, &at.name).and_then(holding);

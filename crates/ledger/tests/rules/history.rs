@@ -57,3 +57,21 @@ fn a_folder_goes_back_to_a_time() {
         assert_eq!((now.entry.content, now.deleted), (then.content, None));
     }
 }
+
+#[test]
+fn y35_a_rename_applies_however_many_saves_it_has_missed() {
+    let (mut studio, first) = with_file();
+    (0..4100).fold(first.clone(), |last, it| studio.commit(B, save_of(&last, 2 + (it % 2) as u8)));
+    studio.commit(A, rename_of(&first, studio.project, "monday"));
+    assert_eq!(studio.names(A, studio.project), ["monday"]);
+}
+
+#[test]
+fn y35_every_author_whose_file_keeps_a_folder_is_told() {
+    let mut studio = Studio::new();
+    let folder = studio.folder(A, studio.project, "shot");
+    (0..100).for_each(|it| _ = studio.create(A, folder.id, &format!("comp.{it}"), 1));
+    studio.create(B, folder.id, "grade", 2);
+    assert_eq!(studio.refusal(A, delete_of(&folder)), Refusal::NotEmpty);
+    assert!(studio.notices(B).contains(&NoticeKind::FolderKept));
+}
