@@ -70,7 +70,7 @@ async fn purge_of(context: &Context<'_>, project: FileId) -> Result<Option<Purge
 }
 
 async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<Vec<Restored>> {
-    let steps = match point {
+    let mut steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
         RestorePoint::Snapshot(name) => {
@@ -80,12 +80,18 @@ async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<
         RestorePoint::Undeleted => undelete(context).await?,
     };
     context.report(format!("restoring {} files", steps.len()));
+    let mut decided = Vec::new();
+    steps.retain(|RestoreStep { path, change }| {
+        let spared = spare_locks(context, path, change).err();
+        spared
+            .map(|why| decided.push(Err(why.context(format!("{path} was not removed")))))
+            .is_none()
+    });
     // Names are freed before they are filled again.
     let (clears, restores): (Vec<_>, _) =
         steps.into_iter().partition(|step| matches!(step.change, Change::Clear(_)));
     let (folders, restores): (Vec<_>, Vec<_>) =
         restores.into_iter().partition(|step| matches!(step.change, Change::DeleteFolder { .. }));
-    let mut decided = Vec::new();
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
     let clears = without_conflicts(context, clears, &mut decided).await?;
     decided.extend(request_all(context, clears).await);
@@ -94,6 +100,26 @@ async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<
     follow::catch_up(context.parts).await.context("what was restored cannot be checked")?;
     let results = stream::iter(decided).map(|step| async { check(context, step?).await });
     super::all_or_first_error(results.buffered(RESTORES_AT_ONCE).collect().await)
+}
+
+/// A restore of a folder breaks no lock inside it, which would then have two holders.
+pub(super) fn spare_locks(
+    context: &Context<'_>,
+    path: &ledger::DrivePath,
+    change: &Change,
+) -> anyhow::Result<()> {
+    let inside = path.0.get(context.path.0.len()..).unwrap_or_default();
+    let is_lock = || {
+        context
+            .parts
+            .local
+            .peek(|drive| inside.iter().any(|it| drive.judge().settings().is_lock(it)))
+    };
+    ensure!(
+        !(matches!(change, Change::Clear(_) | Change::DeleteFolder { .. }) && is_lock()),
+        "it may be a lock that someone holds; delete it if nobody does"
+    );
+    Ok(())
 }
 
 /// The hub would take the deletion of a file in conflict as one more side, in this user's name.

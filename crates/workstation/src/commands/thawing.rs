@@ -215,6 +215,7 @@ impl Thaw<'_> {
         let changing = async {
             // The hub would take it as one more side, in this user's name.
             ensure!(!present.is_some_and(Entry::is_conflicted), Refusal::Conflicted);
+            super::restore::spare_locks(self.context, &below(path, name), &change)?;
             match self.context.request(change).await? {
                 Verdict::Conflict { reason, .. } => bail!("{reason}; see `rushes conflicts`"),
                 _ => Ok(wanted.and_then(|it| Some(it.version?.1))),
