@@ -337,15 +337,17 @@ impl Drive {
         self.reservations.active.values()
     }
 
-    /// Makes any content openable, read-only, at the returned path, until the workstation stops.
+    /// Makes any content openable, read-only, at the returned path: for a day at least, unless the workstation stops.
     pub fn show_version(
         &mut self,
+        now: Now,
         name: &Name,
         version: (ledger::VersionId, OpId),
         content: ledger::Content,
         modified_ns: i64,
     ) -> DrivePath {
-        let name = self.mirror.read_only.add_version(name, version, content, modified_ns);
+        let name =
+            self.mirror.read_only.add_version(now.steady, name, version, content, modified_ns);
         DrivePath(vec![Name::new(VERSIONS_NAME).expect("a valid name"), name])
     }
 

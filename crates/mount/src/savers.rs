@@ -4,25 +4,29 @@
 //! ended, and since Linux 6.15 also how. Before that only `/proc` does, until its parent has waited.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_drive::{Drive, Ending, ProcessId};
 use rushes_ledger::OpId;
 use rushes_workstation::Workstation;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::kernel_waits;
-use crate::process::Closer;
+use crate::process::{Closer, has_ended};
 
-/// Each takes a descriptor.
-const MAX_SAVERS: usize = 64;
+/// Each takes a descriptor, but never one in this many of the last that the process may have.
+const SPARED_DIVISOR: u64 = 4;
+/// Past that, `/proc` is asked this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The latest first step of each process, and the task that watches for its end.
 #[derive(Default)]
@@ -42,18 +46,41 @@ impl Savers {
             end(earlier, false);
         }
         let mut savers = self.0.lock();
-        let Some(pidfd) = (savers.len() < MAX_SAVERS).then(|| open(process)).flatten() else {
+        let Some(pidfd) = open(process) else {
             drop(savers);
             return end(step, false);
         };
+        let pidfd = Some(pidfd).filter(|it| is_spare(it.get_ref()));
         let watch = tokio::spawn(async move {
-            _ = timeout(Drive::SAVER_WAIT, pidfd.readable()).await;
-            let look = kernel_waits::PROCESSES.run(move || was_killed(process, pidfd.get_ref()));
-            let is_killed = look.await.unwrap_or(false);
-            all.lock().retain(|_, (it, _)| *it != step);
+            let is_killed = match pidfd {
+                Some(pidfd) => {
+                    _ = timeout(Drive::SAVER_WAIT, pidfd.readable()).await;
+                    let look = move || was_killed(process, pidfd.get_ref());
+                    kernel_waits::PROCESSES.run(look).await.unwrap_or(false)
+                }
+                // Nothing says how it ended, and taking it for killed keeps its file.
+                None => timeout(Drive::SAVER_WAIT, ending_of(process)).await.is_ok(),
+            };
+            if let Entry::Occupied(it) = all.lock().entry(process)
+                && it.get().0 == step
+            {
+                it.remove();
+            }
             end(step, is_killed);
         });
         savers.insert(process, (step, watch.abort_handle()));
+    }
+}
+
+/// The kernel always gives the lowest free number.
+fn is_spare(descriptor: &OwnedFd) -> bool {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.is_none_or(|it| (descriptor.as_raw_fd() as u64) < it - it / SPARED_DIVISOR)
+}
+
+async fn ending_of(process: ProcessId) {
+    while !kernel_waits::PROCESSES.run(move || has_ended(process)).await.unwrap_or(true) {
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -72,16 +72,12 @@ impl Drive {
         self.drafts.all.edit_volatile(&id)?.live.emptied.as_mut()
     }
 
-    /// A marker's removal stops waiting for a refill once other work follows it.
     fn note_unmarking(&mut self, op: &mut Op) {
         // A temporary file may be on its way to that very name. Its rename counts if it goes elsewhere.
         if op.filling().is_some_and(|(at, ..)| !self.settings.is_temporary(&at.name)) {
             self.queue.confirm_unmarkings(op);
         }
-        let removals = self.queue.unmarkings_for(Turn::MAX, op);
-        for turn in Vec::from_iter(removals.filter(|it| self.queue.ops[it].awaits_refill)) {
-            self.queue.hasten(turn);
-        }
+        self.queue.hasten_unmarkings(op);
         let marked = op.taken().and_then(|it| {
             let shown = self.shown_at(&it.at.spot());
             self.marked_from(&it.at, shown.is_some_and(|it| !it.has_content() && !it.is_local))

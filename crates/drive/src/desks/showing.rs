@@ -100,7 +100,13 @@ impl Drive {
     }
 
     fn shown_to(&self, asker: MachineId, spot: &Spot) -> Option<Shown> {
-        let shown = self.shown_before(spot, Turn::MAX).filter(|it| !it.is_local)?;
+        // A step that may be half of a save shows once it may be sent, as it does in the drive.
+        let is_half = |turn: &Turn| {
+            let op = &self.queue.ops[turn];
+            op.awaits_refill && op.progress.not_before.is_some()
+        };
+        let end = self.queue.last_at(spot).filter(is_half).unwrap_or(Turn::MAX);
+        let shown = self.shown_before(spot, end).filter(|it| !it.is_local)?;
         let is_allowed = match spot.folder {
             FileId::ROOT => shown.is_folder() && self.may_show(asker, shown.file),
             _ => !self.settings.is_temporary(&shown.place.name) || self.mirror.at(spot).is_some(),

@@ -3,7 +3,8 @@
 //!
 //! Sides are rebuilt from their entries at a start. Versions are forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rushes_format::codec;
 use rushes_ledger::{
@@ -18,7 +19,9 @@ use crate::{NodeId, Saved};
 /// The unlisted folder in the root that holds versions from history.
 pub(crate) const VERSIONS_FOLDER: FileId = FileId(*b"\0\0\0\0\0\0\0\0versions");
 pub(crate) const VERSIONS_NAME: &str = ".rushes-versions";
+/// Past this, the paths that no command has given for [`MIN_PATH_LIFE`] stop opening.
 const MAX_VERSIONS_SHOWN: usize = 100_000;
+const MIN_PATH_LIFE: Duration = Duration::from_hours(24);
 
 pub(crate) struct ReadOnlyFile {
     pub place: Place,
@@ -36,7 +39,9 @@ pub(crate) struct ReadOnlyFile {
 pub(crate) struct ReadOnlyFiles {
     pub by_node: BTreeMap<NodeId, ReadOnlyFile>,
     pub by_name: BTreeMap<Spot, NodeId>,
-    versions: VecDeque<Spot>,
+    /// When each was last given, by name and in that order.
+    versions: BTreeMap<Spot, Duration>,
+    version_order: BTreeSet<(Duration, Spot)>,
     pub frozen: Frozen,
     pub desks: Desks,
 }
@@ -68,6 +73,7 @@ impl ReadOnlyFiles {
     /// Returns its name in [`VERSIONS_FOLDER`], which keeps the file's extension.
     pub fn add_version(
         &mut self,
+        now: Duration,
         name: &Name,
         (id, version): (VersionId, OpId),
         content: ledger::Content,
@@ -81,13 +87,21 @@ impl ReadOnlyFiles {
         let spot = place.spot();
         if !self.by_name.contains_key(&spot) {
             self.add(place, Saved { version, content: content.into() }, modified_ns, None, None);
-            self.versions.push_back(spot.clone());
         }
         self.by_node.entry(self.by_name[&spot]).and_modify(|file| file.version = Some(id));
-        if self.versions.len() > MAX_VERSIONS_SHOWN
-            && let Some(oldest) = self.versions.pop_front()
-        {
-            self.remove(&oldest);
+        if let Some(before) = self.versions.insert(spot.clone(), now) {
+            self.version_order.remove(&(before, spot.clone()));
+        }
+        self.version_order.insert((now, spot));
+        // More than it adds, so that an excess shrinks.
+        for _ in 0..2 {
+            if self.versions.len() > MAX_VERSIONS_SHOWN
+                && self.version_order.first().is_some_and(|it| it.0 + MIN_PATH_LIFE < now)
+                && let Some((_, oldest)) = self.version_order.pop_first()
+            {
+                self.versions.remove(&oldest);
+                self.remove(&oldest);
+            }
         }
         name
     }
@@ -170,4 +184,22 @@ pub(crate) fn side_names(entry: &Entry, side: &Side) -> [Name; 2] {
     let time = side.saved_at().timestamp().strftime("%Y-%m-%d %H.%M.%S");
     let note = format!("conflict, {}, {time}{number}", side.author.user);
     [entry.name.with_distinct_note(&note), entry.name.with_distinct_note(&format!("{note}, side"))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn y37_every_path_of_a_long_listing_opens_for_a_day() {
+        let (mut files, name) = (ReadOnlyFiles::default(), Name::new("f").unwrap());
+        let mut add = |now, sequence| {
+            let version = (VersionId(FileId::ROOT, sequence), OpId { incarnation: 1, sequence });
+            files.add_version(now, &name, version, ledger::Content::Empty, 0);
+            files.by_name.len()
+        };
+        let count = MAX_VERSIONS_SHOWN + 10;
+        assert_eq!((0..count).map(|it| add(Duration::ZERO, it as u64)).max(), Some(count));
+        assert_eq!(add(2 * MIN_PATH_LIFE, u64::MAX), count - 1);
+    }
 }

@@ -1,7 +1,7 @@
 //! The active reservations, as last heard. They survive a restart, because work done offline must
 //! carry the number of the reservation that it was done under.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushes_ledger::{FileId, Reservation, ReservationId, Spot};
 use rushes_programs::spot_of;
@@ -20,6 +20,10 @@ pub(crate) struct Reservations {
     as_of: BTreeMap<ReservationId, u64>,
     /// The log index at which each ended. One that only left this user's sight can come back.
     ended: BTreeMap<ReservationId, u64>,
+    /// Those, in the order in which they were heard of.
+    ending_order: VecDeque<ReservationId>,
+    /// The latest index of those that have been dropped. An earlier grant may be of one of them.
+    dropped_at: u64,
     /// Being given back by this workstation: new work no longer carries their numbers.
     pub releasing: BTreeSet<ReservationId>,
     pub warned: BTreeSet<ReservationId>,
@@ -42,7 +46,9 @@ impl Reservations {
 
     pub fn grant(&mut self, reservation: Reservation, index: u64) {
         let id = reservation.id;
-        if self.ended.get(&id).max(self.as_of.get(&id)) > Some(&index) {
+        if self.ended.get(&id).max(self.as_of.get(&id)) > Some(&index)
+            || (index < self.dropped_at && !self.active.contains_key(&id))
+        {
             return;
         }
         if self.active.get(&id).is_some_and(|old| old.until < reservation.until) {
@@ -62,10 +68,12 @@ impl Reservations {
 
     /// Returns it if it was thought active.
     pub fn end(&mut self, id: ReservationId, index: u64) -> Option<Reservation> {
+        self.ending_order.extend((!self.has_ended(id)).then_some(id));
         let ended = self.ended.entry(id).or_default();
         *ended = index.max(*ended);
         if self.ended.len() > MAX_ENDED_REMEMBERED {
-            self.ended.pop_first();
+            let oldest = self.ending_order.pop_front().and_then(|it| self.ended.remove(&it));
+            self.dropped_at = self.dropped_at.max(oldest.unwrap_or(0));
         }
         self.as_of.remove(&id);
         self.warned.remove(&id);
@@ -94,13 +102,13 @@ impl Reservations {
 
     /// Some were taken to have ended only because this user could no longer see them.
     pub fn forget_ends(&mut self) {
-        self.ended.clear();
+        (self.ended, self.ending_order, self.dropped_at) = Default::default();
     }
 
     /// The log that the indexes and numbers referred to is gone.
     pub fn forget_indexes(&mut self) {
         self.as_of.clear();
-        self.ended.clear();
+        self.forget_ends();
     }
 }
 

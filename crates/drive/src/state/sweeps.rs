@@ -3,7 +3,7 @@
 //! A recursive delete arrives as one call for each name. They come from one process, which lists the
 //! folder first. It is only a guess: whatever a restore leaves out is still in the trash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::{FileId, OpId};
@@ -14,6 +14,9 @@ const MAX_SWEEPS: usize = 4096;
 /// A program that lists a large folder again part way through does so sooner than this.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// A process that has removed nothing for this long is not in the middle of deleting a tree.
+const MAX_REST: Duration = Duration::from_secs(600);
+
 /// One process's run of removals from one folder.
 struct Sweep {
     since: OpId,
@@ -23,16 +26,22 @@ struct Sweep {
 #[derive(Default)]
 pub(crate) struct Sweeps {
     current: BTreeMap<(FileId, ProcessId), Sweep>,
-    /// Kept until `current` is full again, so that only idle sweeps are forgotten.
+    /// Kept until `current` is full again, so that only idle sweeps are merged.
     older: BTreeMap<(FileId, ProcessId), Sweep>,
+    /// The earliest of each process's sweeps before those. It stands for any folder that has none.
+    merged: BTreeMap<ProcessId, Sweep>,
 }
 
 impl Sweeps {
     /// `next` is no later than the operation that the removal makes.
     pub fn note_removal(&mut self, now: Now, folder: FileId, process: ProcessId, next: OpId) {
-        let since = self.take(folder, process).map_or(next, |sweep| sweep.since);
+        match self.merged.get_mut(&process) {
+            Some(it) if now.steady < it.last_removal + MAX_REST => it.last_removal = now.steady,
+            _ => _ = self.merged.remove(&process),
+        }
+        let since = self.finish(folder, process).unwrap_or(next);
         if self.current.len() >= MAX_SWEEPS {
-            self.older = std::mem::take(&mut self.current);
+            self.merge_older(now);
         }
         self.current.insert((folder, process), Sweep { since, last_removal: now.steady });
     }
@@ -62,10 +71,41 @@ impl Sweeps {
 
     /// The process is deleting the folder itself. Returns its sweep's first operation.
     pub fn finish(&mut self, folder: FileId, process: ProcessId) -> Option<OpId> {
-        self.take(folder, process).map(|sweep| sweep.since)
+        let own = self.take(folder, process).map(|sweep| sweep.since);
+        own.or_else(|| Some(self.merged.get(&process)?.since))
+    }
+
+    fn merge_older(&mut self, now: Now) {
+        let older = std::mem::replace(&mut self.older, std::mem::take(&mut self.current));
+        let is_recent = |it: &Sweep| now.steady < it.last_removal + MAX_REST;
+        self.merged.retain(|_, it| is_recent(it));
+        let busy = self.older.iter().chain(&older).filter(|it| is_recent(it.1));
+        let busy = BTreeSet::from_iter(busy.map(|((_, process), _)| *process));
+        for ((_, process), Sweep { since, .. }) in older {
+            if busy.contains(&process) {
+                let last_removal = now.steady;
+                let merged = self.merged.entry(process).or_insert(Sweep { since, last_removal });
+                merged.since = merged.since.min(since);
+            }
+        }
     }
 
     fn take(&mut self, folder: FileId, process: ProcessId) -> Option<Sweep> {
         self.current.remove(&(folder, process)).or_else(|| self.older.remove(&(folder, process)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn y37_a_program_that_empties_any_number_of_folders_first_has_swept_them_all() {
+        let (mut sweeps, now, process) = (Sweeps::default(), Now::default(), ProcessId::default());
+        let (folder, op) = (|it| FileId::new(1, it), |sequence| OpId { incarnation: 1, sequence });
+        (1..9000).for_each(|it| sweeps.note_removal(now, folder(it), process, op(it)));
+        sweeps.note_removal(now, folder(2), process, op(9000));
+        let covers = |it| sweeps.finish(folder(it), process).is_some_and(|since| since <= op(it));
+        assert!((1..9000).all(covers));
     }
 }

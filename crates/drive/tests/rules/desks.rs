@@ -168,7 +168,9 @@ fn a_change_shows_after_a_moment_and_a_late_answer_does_not_undo_it() {
     assert_eq!(it.size("p/new"), Ok(2));
 
     it.ann.unlink("p/new").unwrap();
-    it.hub.pass(A_MOMENT);
+    // Until then it may be half of a save.
+    it.hub.pass(Duration::from_secs(2));
+    it.ann.run();
     assert_eq!(it.names("p").unwrap(), ["f"]);
     assert_eq!(it.size("p/new"), Err(Errno::NotFound));
 }
@@ -214,4 +216,14 @@ fn n8_it_shows_both_twins_of_a_case_sensitive_project() {
     it.ann.write(&process(), "tools/Lib/A", "22");
     assert_eq!([it.size("tools/Lib/A"), it.size("tools/Lib/a")], [Ok(2), Ok(1)]);
     assert_eq!(it.names("tools/Lib").unwrap(), ["A", "a"]);
+}
+
+#[test]
+fn y32_a_file_is_there_between_the_steps_of_its_save() {
+    let (mut desks, editor) = (Desks::new(), process());
+    desks.ann.read(&editor, "p/f");
+    desks.ann.rename(&editor, "p/f", "p/f1").unwrap();
+    assert_eq!(desks.names("p").unwrap(), ["f"]);
+    desks.ann.sync();
+    assert_eq!(desks.names("p").unwrap(), ["f1"]);
 }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod pages;
+mod queue;
 mod scans;
 mod stretches;
 

@@ -24,7 +24,6 @@ const EMPTY: &[u8] = &[0];
 
 /// A client gives up on a request after this.
 const MAX_WAIT_FOR_WRITE: Duration = Duration::from_secs(60);
-const MAX_EMPTIED: usize = 64;
 
 /// One of Samba's processes, a file, and a stream's attribute.
 type Stream = (u32, NodeId, ByteBuf);
@@ -36,7 +35,7 @@ pub(super) struct EmptiedStreams(Mutex<VecDeque<(Stream, Instant, ByteBuf)>>);
 impl EmptiedStreams {
     fn add(&self, stream: Stream, old: ByteBuf) {
         let mut all = self.0.lock();
-        all.truncate(MAX_EMPTIED - 1);
+        all.retain(|(other, since, _)| *other != stream && since.elapsed() < MAX_WAIT_FOR_WRITE);
         all.push_front((stream, Instant::now(), old));
     }
 

@@ -9,9 +9,9 @@ use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin,
 use crate::state::party::Party;
 use crate::{Caller, Judge, Now, spot_of};
 
-/// How many links one may lead through.
-const MAX_LINKS: u32 = 8;
-/// Past this, a save through the oldest of those links is one of a file that was never read.
+/// As many as Linux follows.
+const MAX_LINKS: u32 = 40;
+/// Past this, a name drops the oldest leads that only a user's bases keep.
 const MAX_LEADS: usize = 256;
 
 type Parts = VecDeque<Vec<u8>>;
@@ -110,16 +110,33 @@ impl Judge {
     }
 
     pub(super) fn leave_lead(&mut self, at: &Spot, lead: Lead) {
-        let has_bases = match &lead.from {
-            LinkTarget::File(spot) => !self.bases.get(spot, &[]).records.is_empty(),
+        if self.has_bases_to_pass(&lead) {
+            let mut leads = self.bases.get(at, &[]).leads;
+            leads.retain(|it| *it != lead);
+            leads.insert(0, lead);
+            let oldest = leads.split_off(leads.len().min(MAX_LEADS));
+            leads.extend(oldest.into_iter().filter(|it| self.has_readers(&it.from)));
+            self.bases.update(at, &[], |memory| memory.leads = leads);
+        }
+    }
+
+    pub(super) fn has_bases_to_pass(&self, lead: &Lead) -> bool {
+        match &lead.from {
             LinkTarget::Folder(folder) => self.has_bases_within(*folder),
-        };
-        if has_bases {
-            self.bases.update(at, &[], |memory| {
-                memory.leads.retain(|it| *it != lead);
-                memory.leads.insert(0, lead);
-                memory.leads.truncate(MAX_LEADS);
-            });
+            LinkTarget::File(spot) if lead.kind == LeadKind::Here => {
+                !self.bases.get(spot, &[]).records.is_empty()
+            }
+            file => self.has_readers(file),
+        }
+    }
+
+    /// Whether a process that may still be running has a base there.
+    fn has_readers(&self, target: &LinkTarget) -> bool {
+        let has_any = |it: Memory| it.has_spilled || !it.processes().is_empty();
+        match target {
+            LinkTarget::File(spot) => has_any(self.bases.get(spot, &[])),
+            LinkTarget::Folder(top) => (self.listed_tree(*top).into_iter().chain([*top]))
+                .any(|it| self.bases.names.group(&it).into_iter().any(|it| has_any(it.1))),
         }
     }
 

@@ -94,6 +94,7 @@ impl Judge {
             memory.moved.take_if(|_| memory.behind.is_empty());
             memory.informed.retain(|_| !memory.behind.is_empty());
             memory.saved_by.take_if(|_| memory.records.is_empty());
+            memory.leads.retain(|it| self.has_bases_to_pass(it));
             memory.forget_expired(now, unstepped_ns);
             match memory == Memory::default() {
                 true => drop(self.bases.names.remove(&key)),

@@ -181,10 +181,9 @@ impl Context<'_> {
         let text = name.as_bytes().utf8_chunks().map(|chunk| chunk.valid()).collect::<String>();
         let name = Name::new(text).or_else(|_| Name::new("file")).expect("a valid name");
         self.absolute(
-            &self
-                .parts
-                .local
-                .with_drive(|drive, _| drive.show_version(&name, version, content, modified_ns)),
+            &self.parts.local.with_drive(|drive, now| {
+                drive.show_version(now, &name, version, content, modified_ns)
+            }),
         )
     }
 
@@ -214,7 +213,12 @@ impl Context<'_> {
                 "the hub or its bucket went out of reach before it answered; see `rushes status`";
             HubError::Unknown(cause.into())
         };
-        match answer.await?.await.map_err(lost)? {
+        let outcome = answer.await?.await.map_err(lost)?;
+        if matches!(change, Change::Reserve { .. } | Change::Release { .. }) {
+            // Offline after a crash, this workstation goes by the reservations on its disk.
+            _ = local.journal.durable_unless_full(local.journal.mark()).await;
+        }
+        match outcome {
             Outcome::Decided { verdict: Verdict::Refused(refusal), .. } => bail!(refusal),
             Outcome::Decided { verdict, .. } => Ok(verdict),
             Outcome::Held(ledger::Hold::Reserved(reservation)) => bail!("{reservation}"),

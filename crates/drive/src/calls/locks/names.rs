@@ -46,8 +46,11 @@ impl Drive {
         });
         for place in made.filter(is_lock).into_iter().chain(left) {
             let claims = &mut self.queue.claimed_since;
-            if let Some(first) = claims.keys().next().filter(|_| claims.len() >= MAX_CLAIMS) {
-                claims.remove(&first.clone());
+            if claims.len() >= MAX_CLAIMS {
+                let mut all =
+                    Vec::from_iter(claims.iter().map(|(spot, turn)| (*turn, spot.clone())));
+                all.sort_unstable();
+                all[..MAX_CLAIMS / 4].iter().for_each(|(_, oldest)| _ = claims.remove(oldest));
             }
             claims.insert(place.spot(), self.queue.next_turn);
         }

@@ -3,7 +3,7 @@
 //! Most are in [`Pages`]. One that changes is *loose*: it has a row of its own, and is in memory, so
 //! a save rewrites no page. Loose ones are packed again once there are many.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -20,6 +20,8 @@ const MAX_PACKED_AT_ONCE: usize = 1024;
 pub(crate) struct Entries {
     loose: Table<b'e', FileId, Box<Mirrored>>,
     loose_names: BTreeMap<Spot, FileId>,
+    /// Those of them that packing has passed over, as they are conflicted.
+    unpackable: BTreeSet<FileId>,
     pages: Pages,
     loose_sum: u64,
     /// Both sums. If it still holds at a start, no file or name is in two places.
@@ -41,6 +43,7 @@ impl Entries {
         let mut entries = Self {
             loose: Table::default(),
             loose_names: BTreeMap::new(),
+            unpackable: BTreeSet::new(),
             pages: Pages::load(disk)?,
             loose_sum: 0,
             seal: Table::default(),
@@ -62,7 +65,7 @@ impl Entries {
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
-        if self.loose.len() > self.max_loose {
+        if self.loose.len() > self.max_loose + self.unpackable.len() {
             let mut names = self.loose_names.range(&self.packed_until..).chain(&self.loose_names);
             let next = names.next().expect("some are loose").0.clone();
             self.pack_from(&next);
@@ -193,6 +196,7 @@ impl Entries {
     fn take_loose(&mut self, spot: &Spot) -> Mirrored {
         let file = self.loose_names.remove(spot).expect("it is loose");
         self.loose_sum ^= digest_at(spot, file);
+        self.unpackable.remove(&file);
         *self.loose.remove(&file).expect("it has a name")
     }
 
@@ -222,7 +226,10 @@ impl Entries {
         let mut spots = Vec::new();
         for (spot, file) in run {
             self.packed_until.clone_from(spot);
-            spots.extend((!self.loose[file].entry.is_conflicted()).then(|| spot.clone()));
+            match self.loose[file].entry.is_conflicted() {
+                true => _ = self.unpackable.insert(*file),
+                false => spots.push(spot.clone()),
+            }
         }
         self.packed_until.key.0.push(0);
         if spots.is_empty() {

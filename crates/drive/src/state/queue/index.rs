@@ -72,6 +72,10 @@ pub(crate) struct Indexes {
     pub changed_names: BTreeSet<Spot>,
     /// The removals of markers, by the folder that they vouched for.
     pub unmarkings: Index<FileId>,
+    /// Those of them that may still be waiting for a refill.
+    pub waiting_unmarkings: Index<FileId>,
+    /// The removals of empty files that may have been no markers.
+    pub doubted_unmarkings: Index<FileId>,
     /// The backups of a name.
     pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
@@ -88,7 +92,14 @@ impl Indexes {
         if let Some((.., filling)) = op.filling() {
             self.nodes.set(filling.node, turn, present);
         }
-        op.unmarks.into_iter().for_each(|it| self.unmarkings.set(it, turn, present));
+        match op.unmarks {
+            Some(top) if op.may_be_no_marker => self.doubted_unmarkings.set(top, turn, present),
+            Some(top) => {
+                self.unmarkings.set(top, turn, present);
+                self.waiting_unmarkings.set(top, turn, present && op.awaits_refill);
+            }
+            None => {}
+        }
         if let Some(spot) = &op.backup_of {
             self.backups.set(spot.clone(), turn, present);
         }

@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Op, Queue, Turn};
 
-/// A save follows this many of a folder's latest removals of markers. Each frame can have its own.
-const MAX_UNMARKINGS: usize = 64;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Marker {
     /// Its name is one of `marker_names`.
@@ -82,29 +79,46 @@ impl Queue {
         }
     }
 
-    /// The removals, before `turn`, of markers that would seem to vouch for what `op` puts below them.
-    pub fn unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
-        self.possible_unmarkings_for(turn, op).filter(|it| !self.ops[it].may_be_no_marker)
+    /// The latest removal, before `turn`, of a marker that would seem to vouch for what `op` puts below it.
+    pub(super) fn last_unmarking_for(
+        &self,
+        turn: Turn,
+        op: &Op,
+        is_stuck: impl Fn(Turn) -> bool,
+    ) -> Option<Turn> {
+        let counts = |it: &Turn| self.is_elsewhere(*it, op) && !is_stuck(*it);
+        folders_filled_by(op)
+            .filter_map(|it| self.index.unmarkings.before(it, turn).rfind(counts))
+            .max()
     }
 
     /// The empty files that were removed near a new `save` are taken for its markers.
     pub fn confirm_unmarkings(&mut self, save: &Op) {
         let near = Vec::from_iter(save.places().map(|it| it.folder).chain(save.one_above.clone()));
-        let doubted = self.possible_unmarkings_for(Turn::MAX, save).filter(|it| {
-            let Op { may_be_no_marker, unmarks, .. } = *self.ops[it];
-            may_be_no_marker && unmarks.is_some_and(|top| near.contains(&top))
-        });
-        for turn in Vec::from_iter(doubted) {
+        let tops = folders_filled_by(save).filter(|it| near.contains(it));
+        let doubted = tops.flat_map(|it| self.index.doubted_unmarkings.all(it));
+        for turn in Vec::from_iter(doubted.filter(|it| self.is_elsewhere(*it, save))) {
             self.rewrite(turn, |it| it.may_be_no_marker = false);
         }
     }
 
-    fn possible_unmarkings_for(&self, turn: Turn, op: &Op) -> impl Iterator<Item = Turn> {
-        let at = op.filling().filter(|_| !op.is_local()).map(|(at, ..)| at);
-        let above = op.ancestors.iter().filter(move |_| at.is_some());
-        let removals = above
-            .flat_map(move |it| self.index.unmarkings.before(it, turn).rev().take(MAX_UNMARKINGS));
-        removals.filter(move |it| self.ops[it].taken().is_some_and(|it| Some(&it.at) != at))
+    /// A marker's removal stops waiting for a refill once other work follows it.
+    pub fn hasten_unmarkings(&mut self, save: &Op) {
+        for top in folders_filled_by(save) {
+            let waiting = self.index.waiting_unmarkings.all(top);
+            for turn in Vec::from_iter(waiting.filter(|it| self.is_elsewhere(*it, save))) {
+                self.index.waiting_unmarkings.set(*top, turn, false);
+                if self.ops[&turn].awaits_refill {
+                    self.hasten(turn);
+                }
+            }
+        }
+    }
+
+    /// Whether the removal at `turn` is of another name than the one that `save` fills.
+    fn is_elsewhere(&self, turn: Turn, save: &Op) -> bool {
+        let at = save.filling().map(|(at, ..)| at);
+        self.ops[&turn].taken().is_some_and(|it| Some(&it.at) != at)
     }
 
     /// An operation has been held, so what is behind it no longer counts.
@@ -125,6 +139,11 @@ impl Queue {
             }
         }
     }
+}
+
+fn folders_filled_by(op: &Op) -> impl Iterator<Item = &FileId> {
+    let is_filling = op.filling().is_some() && !op.is_local();
+    op.ancestors.iter().filter(move |_| is_filling)
 }
 
 impl Op {

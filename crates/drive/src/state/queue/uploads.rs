@@ -137,11 +137,19 @@ impl Uploads {
         }
     }
 
-    /// The bucket may have gone back to before any receipt.
+    /// The bucket may have gone back to before any receipt. New ones are asked for at once, or each
+    /// save of a file would ask only when the one before it had left.
     pub fn void_all(&mut self) {
-        let published =
-            self.all.values_mut().filter(|it| matches!(it.stage, Stage::Published { .. }));
-        published.for_each(|upload| upload.stage = Stage::Idle);
+        for (key, upload) in &mut self.all {
+            if let Stage::Published { file, .. } = upload.stage {
+                let source = match *key {
+                    Key::Snapshot(snapshot) => Source::Snapshot(snapshot),
+                    Key::Root(_) => Source::Blocks(file),
+                };
+                upload.stage = Stage::Running;
+                self.to_start.push_back((source, file.size));
+            }
+        }
     }
 
     pub fn is_running(&self, content: &Content) -> bool {

@@ -4,6 +4,15 @@ use rushes_drive::{Caller, Pruning};
 
 use crate::support::*;
 
+fn prune(station: &mut Station, running: &Caller) {
+    let mut pruning = Pruning::default();
+    while !pruning.is_over() {
+        station.judge(|it, now| it.prune_bases(now, &mut pruning));
+        pruning.ask(|process| process != running.process);
+    }
+    station.restart();
+}
+
 fn crowd_reads(station: &mut Station, file: &str, count: usize) {
     (0..count).for_each(|_| _ = station.read(&process(), file));
 }
@@ -80,12 +89,7 @@ fn y34_the_readers_of_a_file_that_is_out_of_sight_are_kept_on_the_disk_until_the
     sync(&mut b, &mut a);
     b.write(&process(), "p/final/f", "bob");
     sync(&mut b, &mut a);
-    let mut pruning = Pruning::default();
-    while !pruning.is_over() {
-        a.judge(|it, now| it.prune_bases(now, &mut pruning));
-        pruning.ask(|process| process != editor.process);
-    }
-    a.restart();
+    prune(&mut a, &editor);
     a.write(&editor, "p/final/f", "ann");
     sync(&mut a, &mut b);
     assert_eq!(b.sides("p/final"), ["ann"]);
@@ -118,4 +122,38 @@ fn y34_a_base_outlasts_any_number_of_publishes_of_its_folder() {
         sync(&mut a, &mut b);
         assert_eq!(b.sides(&folder), ["ann"], "{within}");
     }
+}
+
+#[test]
+fn y38_repointing_a_link_copies_nothing_for_players_that_have_ended() {
+    let (_hub, mut a, mut b) = pair();
+    let mut rows_added = Vec::new();
+    for version in 0..8 {
+        let before = a.disk.rows.keys().filter(|it| it[0] == b'B').count();
+        b.mkdir(&format!("p/v{version}")).unwrap();
+        let frames = Vec::from_iter((0..5).map(|it| format!("p/v{version}/v{version}.{it}.exr")));
+        frames.iter().for_each(|it| b.write(&process(), it, "frame"));
+        b.symlink("p/next", &format!("v{version}")).unwrap();
+        b.rename(&process(), "p/next", "p/latest").unwrap();
+        sync(&mut b, &mut a);
+        let player = process();
+        frames.iter().for_each(|it| _ = a.read(&player, it));
+        prune(&mut a, &process());
+        rows_added.push(a.disk.rows.keys().filter(|it| it[0] == b'B').count() - before);
+    }
+    assert!(rows_added[7] <= rows_added[2], "{rows_added:?}");
+}
+
+#[test]
+fn a_base_follows_as_many_links_as_linux_does() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    b.symlink("p/0", "f").unwrap();
+    (1..20).for_each(|it| _ = b.symlink(&format!("p/{it}"), &(it - 1).to_string()).unwrap());
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/f");
+    b.save(&process(), "p/19", "bob", Style::Rsync).unwrap();
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/19", "ann");
+    a.sync();
+    assert_eq!(hub.conflicts().len(), 1);
 }

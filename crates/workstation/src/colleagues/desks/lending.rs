@@ -17,11 +17,22 @@ use super::{DeskProtocol, LOAN_TIME, PART_BYTES, Request, Response};
 use crate::Parts;
 use crate::publish::Fetcher;
 
-/// A small save's bytes are in memory. One that is no longer lent is found again, unless it has been replaced.
-const MAX_LOANS: usize = 256;
+/// Of those that are not in the middle of being read. A small save's bytes are in memory. One that is
+/// no longer lent is found again, unless it has been replaced.
+const MAX_IDLE_LOANS: usize = 256;
+
+type Save = (DrivePath, OpId);
 
 /// The saves that colleagues have lately looked up or read, which outlast their replacement.
-pub(super) struct Loans(Mutex<LruCache<(DrivePath, OpId), Loan>>);
+#[derive(Default)]
+pub(super) struct Loans(Mutex<Lent>);
+
+struct Lent {
+    /// They have only been looked up, or their readers have had them whole.
+    idle: LruCache<Save, Loan>,
+    /// Only time ends these.
+    in_use: LruCache<Save, Loan>,
+}
 
 #[derive(Clone)]
 struct Loan {
@@ -30,17 +41,31 @@ struct Loan {
     used: Instant,
 }
 
-impl Default for Loans {
+impl Default for Lent {
     fn default() -> Self {
-        Self(LruCache::new(MAX_LOANS).into())
+        Self { idle: LruCache::new(MAX_IDLE_LOANS), in_use: LruCache::new_unbounded() }
+    }
+}
+
+impl Lent {
+    fn get_mut(&mut self, save: &Save) -> Option<&mut Loan> {
+        self.in_use.get_mut(save).or_else(|| self.idle.get_mut(save))
+    }
+
+    fn note_read(&mut self, save: &Save) {
+        if self.idle.peek(save).is_some_and(|it| it.bytes.len() > PART_BYTES) {
+            self.in_use.extend(self.idle.remove_entry(save));
+        }
     }
 }
 
 impl Loans {
     pub fn end_unused(&self) {
-        let mut loans = self.0.lock();
-        while loans.iter().next().is_some_and(|(_, it)| it.used.elapsed() >= LOAN_TIME) {
-            loans.remove_lru();
+        let Lent { idle, in_use } = &mut *self.0.lock();
+        for loans in [idle, in_use] {
+            while loans.iter().next().is_some_and(|(_, it)| it.used.elapsed() >= LOAN_TIME) {
+                loans.remove_lru();
+            }
         }
     }
 }
@@ -110,7 +135,9 @@ fn lend(
     let mut begin = || {
         ensure!(saved.version == save.1, "that save has been replaced");
         let bytes = parts.local.bytes_of(&saved.content)?;
-        loans.insert(save.clone(), Loan { bytes: bytes.clone(), project, used: Instant::now() });
+        loans
+            .idle
+            .insert(save.clone(), Loan { bytes: bytes.clone(), project, used: Instant::now() });
         Ok(bytes)
     };
     Ok(begin())
@@ -124,6 +151,7 @@ async fn read(
 ) -> Result<Bytes> {
     let bytes =
         parts.local.patiently(|drive, now| lend(parts, drive, now, caller, &save)).await??;
+    parts.colleagues.desks.loans.0.lock().note_read(&save);
     let start = part.saturating_mul(PART_BYTES).min(bytes.len());
     let staged = bytes.clone();
     let pieces = tokio::task::spawn_blocking(move || staged.read(start, PART_BYTES)).await??;
@@ -133,4 +161,28 @@ async fn read(
     // The asker is not given the files that an edit is built on, as they may be another project's.
     let source = Fetcher(&parts.swarm, Due::NEXT);
     Ok(bytes.fetch(start..start + PART_BYTES, &StoredFiles::new(&source)).await?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_format::{BlockId, BlockKey, FileRef};
+
+    use super::*;
+
+    #[test]
+    fn y32_a_save_that_is_being_read_outlasts_any_number_of_lookups() {
+        let save = |sequence| (DrivePath::default(), OpId { incarnation: 1, sequence });
+        let bytes = Snapshot::stored(FileRef {
+            root: BlockId([0; 32]),
+            key: BlockKey([0; 32]),
+            size: 2 * PART_BYTES,
+        });
+        let (loan, mut lent) =
+            (Loan { bytes, project: FileId::ROOT, used: Instant::now() }, Lent::default());
+        for number in 0..1000 {
+            lent.idle.insert(save(number), loan.clone());
+            lent.note_read(&save(0));
+        }
+        assert!(lent.get_mut(&save(0)).is_some() && lent.get_mut(&save(1)).is_none());
+    }
 }
