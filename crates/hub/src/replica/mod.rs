@@ -391,7 +391,7 @@ impl Replica {
             membership::hand_over(shared, raft, shared.membership().voter_ids()).await;
         }
         self.halt().await;
-        if let Err(error) = shared.state.flushed_now().await {
+        if let Err(error) = shared.state.close().await {
             tracing::warn!("the next start will replay the log: {error}");
         }
     }

@@ -2,9 +2,12 @@
 //!
 //! Each write or merge syncs new tables and a new list of them, and then renames a file that names that
 //! list. A crash leaves the last list, and files that the next start deletes. Every block has a checksum
-//! that is checked as it is read, so opening reads only the list and each table's last pages.
+//! that is checked as it is read. That does not cover its place, so each table is also read back whole
+//! from the disk, at the start and once it has been written.
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,7 +22,7 @@ use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, SequenceNumberCounter,
 };
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::folders::{sync_folder_of, unless_absent};
 use crate::replica::checksum;
@@ -30,12 +33,40 @@ const TABLE_BYTES: u64 = 16 << 20;
 /// Every lookup asks each write that is not merged yet, so beyond this many a write waits.
 const MAX_UNMERGED: usize = 12;
 const MERGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const READ_BACK_BYTES: usize = 1 << 20;
 
 pub struct Engine {
     pub tree: AnyTree,
     pub folder: Arc<Path>,
     merging: Mutex<Option<JoinHandle<lsm_tree::Result<()>>>>,
     is_closing: Arc<AtomicBool>,
+    sound: SoundTables,
+}
+
+/// The ids of those that have been read back.
+#[derive(Clone, Default)]
+struct SoundTables(Arc<Mutex<BTreeSet<u64>>>);
+
+impl SoundTables {
+    /// A disk that drops a write shows what it had there before, which may be another table's block.
+    fn check_new(&self, tree: &AnyTree) -> lsm_tree::Result<()> {
+        let version = tree.current_version();
+        for table in version.iter_tables().filter(|it| !self.0.lock().contains(&it.id())) {
+            rushes_disk::read_afresh(&table.path)?;
+            let mut file = BufReader::with_capacity(READ_BACK_BYTES, File::open(&*table.path)?);
+            let mut hasher = Xxh3Default::new();
+            while let bytes @ [_, ..] = file.fill_buf()? {
+                hasher.update(bytes);
+                let len = bytes.len();
+                file.consume(len);
+            }
+            if hasher.digest128() != table.checksum().into_u128() {
+                return Err(lsm_tree::Error::Unrecoverable);
+            }
+        }
+        *self.0.lock() = version.iter_tables().map(|it| it.id()).collect();
+        Ok(())
+    }
 }
 
 impl Engine {
@@ -57,7 +88,14 @@ impl Engine {
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4));
         let tree = config.open().map_err(|error| explain(folder, error))?;
         numbers.set(tree.get_highest_seqno().map_or(0, |last| last + 1));
-        Ok(Self { tree, folder: folder.into(), merging: None.into(), is_closing: Arc::default() })
+        let (merging, is_closing, sound) = Default::default();
+        let engine = Self { tree, folder: folder.into(), merging, is_closing, sound };
+        engine.read_back().map(|()| engine)
+    }
+
+    /// Call it after each write.
+    pub fn read_back(&self) -> Result<()> {
+        self.sound.check_new(&self.tree).map_err(|error| explain(&self.folder, error))
     }
 
     /// Call it before each write. It fails if a merge has.
@@ -74,9 +112,10 @@ impl Engine {
         merged.map_err(|error| explain(&self.folder, error)).context("cannot merge its tables")
     }
 
-    /// Call it after each write.
+    /// Call it once each write has been read back.
     pub fn merge_in_background(&self) -> Result<()> {
-        let (tree, is_closing) = (self.tree.clone(), self.is_closing.clone());
+        let (tree, is_closing, sound) =
+            (self.tree.clone(), self.is_closing.clone(), self.sound.clone());
         let merge = move || {
             let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
             let mut last = None;
@@ -84,6 +123,7 @@ impl Engine {
                 last = Some(tree.current_version().id());
                 // Each view holds its own tables, so no old row needs to be carried over.
                 tree.compact(strategy.clone(), SeqNo::MAX)?;
+                sound.check_new(&tree)?;
             }
             Ok(())
         };

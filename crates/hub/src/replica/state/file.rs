@@ -115,6 +115,7 @@ impl StateFile {
             timed(&self.engine.folder, USUAL_ENDING, || tables.finish())
         };
         self.checked(write())?;
+        self.engine.read_back()?;
         let latest = Self::latest(self.engine.clone(), self.path.clone())?;
         self.engine.merge_in_background().map(|()| latest)
     }
@@ -141,7 +142,6 @@ impl StateFile {
         Ok(Self { path: old.path.clone(), ..self })
     }
 
-    #[cfg(test)]
     pub fn stop_merging(&self) {
         self.engine.stop_merging();
     }

@@ -319,6 +319,17 @@ impl State {
         on_disk(move || state.flush().and_then(|()| state.flushed())).await
     }
 
+    /// Flushes, and waits for any merge. Afterwards nothing writes to its folder.
+    pub async fn close(self: &Arc<Self>) -> std::io::Result<()> {
+        let state = self.clone();
+        on_disk(move || {
+            let flushed = state.flush();
+            state.view().file.stop_merging();
+            flushed
+        })
+        .await
+    }
+
     /// Returns only when a flush fails.
     pub async fn flush_continually(self: Arc<Self>) -> Result<()> {
         loop {

@@ -126,10 +126,9 @@ fn u9_a_file_that_goes_back_to_an_earlier_content_gives_a_whole_earlier_state_or
 }
 
 /// A disk that drops a write shows what it had there before, which may be a deleted table. A
-/// block's checksum does not cover its place, so one of the very same length at the same offset passes.
+/// block's checksum does not cover its place, so one of the same length and offset would pass that.
 #[test]
-#[should_panic(expected = "left == right")]
-fn known_bug_u9_a_page_of_an_earlier_table_changes_no_row() {
+fn u9_a_page_of_an_earlier_table_changes_no_row() {
     let tables_of = |value: u8| {
         let dir = tempfile::tempdir().unwrap();
         let mut random = StdRng::seed_from_u64(1);
