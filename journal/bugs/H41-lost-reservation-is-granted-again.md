@@ -36,3 +36,14 @@ by when it has dropped any lost reservation and told its user. The leader strike
 **Cost.** After any restore or `--alone`, `reserve` is refused for a second or two, or until the admin's one command if a laptop is away.
 
 **Left.** A machine that both joined and reserved in the lost history is not known, and so not awaited.
+
+## Machines that joined in the lost history
+
+**Found by** an independent test of release 1: after `restore --backup`, a desk was granted what a later laptop held.
+
+**Fix.** The register of the history that is given up now lists its workstations, and the roll call takes in those that it does not know. They stay in it across further restores.
+Where that history cannot be read, "nobody joined" and "somebody joined" look alike, so only `admin allow-reservations` ends the wait. That is after `--accept-loss`, and when the first stamp after a recovery says that the bucket is an older copy.
+
+**Left.** An older copy that no surviving store can recognise.
+
+**Test.** `true_end::h41_*`, and the end of `true_end::k5_a_restore_*`.

@@ -189,7 +189,7 @@ impl Plan {
     /// is backed up first, so that there is a way back.
     pub async fn go_back_to(self, backup: Manifest, keeps_latest: bool) -> Result<Self> {
         let going_back = move || {
-            let Self { id, history, rebuilt, stopped, mut registers, .. } = self;
+            let Self { id, history, rebuilt, stopped, mut registers, loss, .. } = self;
             let history = history.expect("the backup is from a bucket");
             let latest = rebuilt.state.view();
             let mut pages = ledger::register(&latest);
@@ -205,6 +205,7 @@ impl Plan {
                 parting::spare_untouched_users(&mut pages, trail, &rebuilt.state.view());
             }
             registers.extend(pages);
+            registers.extend(loss.map(|_| Register::of_unread_history()));
             Ok(Self { id, history, rebuilt, stopped, registers, base: Some(backup), loss: None })
         };
         spawn_blocking(going_back).await?
@@ -246,7 +247,10 @@ impl Plan {
     fn take_over(mut self, seat: Seat, applicant: Option<Applicant>) -> Result<Member> {
         let reached = self.rebuilt.state.view().bookmark().segment;
         let rank = self.history.as_ref().map_or(0, History::highest_rank);
-        let registers = std::mem::take(&mut self.registers);
+        let mut registers = std::mem::take(&mut self.registers);
+        if self.loss.is_some() || self.history.is_none() {
+            registers.push(Register::of_unread_history());
+        }
         self.stopped.take_over(&mut self.rebuilt, (seat, applicant), registers, rank)?;
         if let Some(history) = &self.history {
             // What does not follow on from the log's end still goes there, to stop the old hub. No

@@ -327,9 +327,7 @@ impl Service {
             is_learner: status.is_learner,
             has_purged_rows: self.replica.local_view().has_purged_rows(),
             has_slow_disk: self.replica.has_slow_disk(),
-            unreported: Vec::from_iter(
-                ledger::unreported(&self.replica.local_view()).into_iter().map(|it| it.name),
-            ),
+            unreported: ledger::unreported(&self.replica.local_view()),
             is_unvouched: self.replica.doubt().is_some(),
         }
     }

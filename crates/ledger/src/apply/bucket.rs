@@ -52,6 +52,7 @@ impl<T: TablesMut> Step<'_, T> {
         if self.tables.row::<String>(keys::BUCKET).as_deref() != Some(id) || record.stamp != after {
             return Err(invalid("the bucket has been stamped or replaced since"));
         }
+        self.end_doubt_of_bucket(is_copy);
         if is_copy {
             self.replace_bucket(Some(stamp));
             self.audit(&caller.author, "bucket", format!("an older copy of {id}"));

@@ -26,7 +26,12 @@ pub fn register(tables: &impl Tables) -> Vec<Register> {
     let users = tables.all(keys::USERS).into_iter().map(Registered::User);
     let broken = tables.all(keys::BROKEN_RESERVATIONS).into_iter().map(Registered::Broken);
     let (mut pages, mut bytes) = (Vec::<Register>::new(), PAGE_BYTES);
-    for line in revoked.map(Registered::Revoked).chain(users).chain(broken) {
+    for line in revoked
+        .map(Registered::Revoked)
+        .chain(users)
+        .chain(broken)
+        .chain(super::roll_call::register(tables))
+    {
         if bytes >= PAGE_BYTES {
             pages.push(Register {
                 position: position(tables),
@@ -70,19 +75,30 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Forbidden);
         }
         caller.require_admin()?;
+        if register.lines.contains(&Registered::Unread) {
+            self.await_admins_word();
+        }
         if !is_unheeded(self.tables, register) {
             return Ok(());
         }
         self.tables.put_row(&keys::heeded(register), &());
+        self.await_strangers(&register.lines);
         for line in &register.lines {
             match line {
                 // It joined in the lost history too, and other machines must still refuse it.
                 Registered::Revoked(it) if member(self.tables, it.id).is_none() => {
                     self.put_member(it.clone())
                 }
+                // Those of a gateway's people who went with it have lines of their own.
+                Registered::Revoked(it) if self.rules >= crate::Rules::Ninth => {
+                    if let Some(it) = member(self.tables, it.id).filter(|it| it.revoked.is_none()) {
+                        self.strike_off(&caller.author, it);
+                    }
+                }
                 Registered::Revoked(it) => self.revoke(caller, it.id)?,
                 Registered::User(later) => self.confine(caller, later),
                 Registered::Broken(it) => self.break_again(caller, it)?,
+                Registered::Enrolled(..) | Registered::Unread => {}
             }
         }
         Ok(())
@@ -114,16 +130,25 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn confine(&mut self, caller: &Caller, later: &User) {
         let Some(before) = self.tables.row::<User>(&keys::user(&later.name)) else { return };
+        let (admin, all_projects) =
+            (before.admin && later.admin, later.all_projects && before.may_create_projects());
+        // A right to every project stands in for a grant only if it is itself being taken away.
+        let backing = |side: &User, project| {
+            let goes = (side.admin && !admin) || (side.all_projects && !admin && !all_projects);
+            match goes || self.rules < crate::Rules::Ninth {
+                true => side.access(project),
+                false => side.projects.get(&project).copied(),
+            }
+        };
         let kept = before.projects.keys().chain(later.projects.keys()).filter_map(|&project| {
             let exists = project == crate::FileId::ROOT || self.tables.stored(project).is_some();
-            Some((project, before.access(project).min(later.access(project)).filter(|_| exists)?))
+            Some((
+                project,
+                backing(&before, project).min(backing(later, project)).filter(|_| exists)?,
+            ))
         });
-        let user = User {
-            name: before.name.clone(),
-            admin: before.admin && later.admin,
-            all_projects: later.all_projects && before.may_create_projects(),
-            projects: kept.collect(),
-        };
+        let user =
+            User { name: before.name.clone(), admin, all_projects, projects: kept.collect() };
         if user != before {
             let detail = format!("{}: no more than in the lost history", user.name);
             self.audit(&caller.author, "rights", detail);

@@ -13,11 +13,21 @@ pub struct Register {
     pub lines: Vec<Registered>,
 }
 
+impl Register {
+    pub fn of_unread_history() -> Self {
+        Self { position: Default::default(), page: 0, lines: vec![Registered::Unread] }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Registered {
     Revoked(Member),
     User(User),
     Broken(BrokenReservation),
+    /// A workstation, by its id and name. It may hold a reservation.
+    Enrolled(MachineId, String),
+    /// Part of that history could not be read, so anyone may have joined in it.
+    Unread,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,3 +54,42 @@ fn a24_access_that_both_histories_give_stays_whichever_right_gave_it() {
     let guest = rights(&restored.tables, &GUEST.into()).unwrap();
     assert_eq!((guest.access(film), guest.all_projects), (Some(Access::Editor), false));
 }
+
+#[test]
+fn z43_a_right_to_every_project_becomes_no_grant_of_its_own() {
+    let set = |studio: &mut Studio, has| {
+        let (admin, all_projects) = (Some(has), Some(has));
+        studio.manage(HUB, Action::SetUser { user: "guest".into(), admin, all_projects });
+    };
+    for later in [Some(Access::Viewer), None] {
+        let mut restored = with_guest_editor();
+        let film = restored.project;
+        grant(&mut restored, film, Some(Access::Viewer));
+        set(&mut restored, true);
+        let mut lost = restored.clone();
+        grant(&mut lost, film, later);
+        lost.manage(HUB, Action::Invite(invitation(2)));
+        restored.manage(HUB, Action::BeginRecovery);
+        heed(&mut restored, &register(&lost.tables));
+        set(&mut restored, false);
+        assert_eq!(rights(&restored.tables, &GUEST.into()).unwrap().access(film), later);
+    }
+}
+
+#[test]
+fn z44_a_gateway_that_was_replaced_before_the_backup_takes_nobody_with_it() {
+    let mut restored = Studio::new();
+    assert_eq!(restored.manage(A, Action::Lodge(B)), Reply::Done);
+    let name = member(&restored.tables, B).unwrap().name;
+    let again =
+        Invitation { replace: Some(name.clone()), user: Some("bob".into()), ..invitation(2) };
+    restored.manage(HUB, Action::Invite(again));
+    restored.join(invitation(2).id, MachineId(10), &name);
+    assert!(member(&restored.tables, B).unwrap().revoked.is_some());
+    let mut lost = restored.clone();
+    lost.manage(HUB, Action::Invite(invitation(3)));
+    lost.join(invitation(3).id, MachineId(11), "late");
+    restored.manage(HUB, Action::BeginRecovery);
+    heed(&mut restored, &register(&lost.tables));
+    assert_eq!(member(&restored.tables, A).unwrap().revoked, None);
+}
