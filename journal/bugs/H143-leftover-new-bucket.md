@@ -11,3 +11,5 @@
 **Test.** `stores::used_buckets::h143_*`.
 
 **Left.** A bucket that only 01544c6b or an earlier release has used has no log, and counts as new.
+
+**Since release 2,** a bucket with any block counts as used too. An independent test had shown an archived save giving EIO after such a return. The operator then copies the longer name once. The test is `h143_a_bucket_with_blocks_*`.

@@ -52,3 +52,17 @@ Saves under such a lock are still judged by their bases.
 Stopping locks after 30 s without a store would close it, and give every outage of the bucket the fault of [H99](H99-lock-files-without-the-bucket.md) or no locks at all.
 
 **Since then,** a replica that was stopped or frozen [answers nothing until the bucket has vouched for it](H10-first-day-disk-starts-a-second-hub.md). Only a majority that ran all along, cut off from every store, is left.
+
+## An old replica that reaches no store, and a spent invitation
+
+**Found by** an independent test of release 1.
+
+**Fix.** A recovered hub calls the address of every revoked replica every two seconds, and shows it the later generation. Those calls are apart from the round that a start waits for, as most go to dead machines.
+
+A replica that is in doubt honours only the stores' invitations that it has made during that same doubt. An old disk had admitted a second store on a token for one.
+
+**Cost.** An administrator makes the invitation again if the hub has restarted while the bucket is away.
+
+**Left.** An old hub that neither a store nor the new hub can reach. It cannot tell that from an absent bucket, and a lease on the bucket's word would make every lock a local one in each outage.
+
+**Test.** `true_end::h9_*`.

@@ -13,3 +13,6 @@
 **Cost.** On such buckets only: a commit takes six requests in a row and not two, and the log is stored twice.
 
 **Left.** It relies on listings that show every finished write.
+
+**Since release 2,** a store refuses to take up such a bucket without `--accept-no-fencing`. "No rival" and "a rival that is not listed yet" look alike, so no protocol on it is safe, and the choice is the operator's.
+A studio that is on one goes on, with the warning. Keeping the log in a second bucket would be a feature. The test is `used_buckets::u8_*`.

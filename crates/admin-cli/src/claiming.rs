@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryFutureExt;
 use rushes_hub_api::{HubClient, HubError};
 use rushes_ledger::{Action, Answer, BucketRecord, Query};
@@ -14,14 +14,21 @@ use tokio::time::sleep;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+pub struct Terms {
+    /// What `--new-bucket` names, until it has been used. Left in a service file, it must accept
+    /// nothing else, such as an unmounted, empty folder.
+    pub waived: Option<String>,
+    /// This studio's hub has accepted the bucket from this store before.
+    pub has_served: bool,
+    pub accepts_no_fencing: bool,
+}
+
 pub struct Claimant<'a> {
     hub: &'a HubClient,
     bucket: Claim,
     contents: &'a Bucket,
     id: String,
-    /// What `--new-bucket` names, until it has been used. Left in a service file, it must accept
-    /// nothing else, such as an unmounted, empty folder.
-    waived: Option<String>,
+    terms: Terms,
     /// The operator has accepted an older copy, and the hub has yet to hear of it.
     is_copy: bool,
     /// Marked as seen once the hub has one as new.
@@ -30,15 +37,16 @@ pub struct Claimant<'a> {
 }
 
 impl<'a> Claimant<'a> {
-    pub fn new(hub: &'a HubClient, contents: &'a Bucket, waived: Option<String>) -> Self {
+    pub fn new(hub: &'a HubClient, contents: &'a Bucket, terms: Terms) -> Self {
         let (id, bucket) = (contents.id().to_owned(), contents.claim());
         let (is_copy, own_stamp) = (bucket.is_waived(), bucket.own_stamp());
-        Self { hub, bucket, contents, id, waived, is_copy, own_stamp, last_told: None }
+        Self { hub, bucket, contents, id, terms, is_copy, own_stamp, last_told: None }
     }
 
     /// Fails unless this is the studio's bucket. Waits for the hub as long as it takes.
     pub async fn claim(&mut self) -> Result<()> {
         let replace = self.is_to_replace().await?;
+        self.require_fencing(replace).await?;
         self.claim_id(replace).await?;
         let bucket = self.bucket.clone();
         loop {
@@ -73,21 +81,43 @@ impl<'a> Claimant<'a> {
         }
     }
 
-    /// A bucket that a hub has used is named together with the studio's last change of bucket, so an
+    /// A studio that is on such a bucket already goes on, and `rushes admin status` tells of it.
+    async fn require_fencing(&self, replace: bool) -> Result<()> {
+        if self.terms.accepts_no_fencing
+            || !(replace || (!self.terms.has_served && self.current().await?.is_none()))
+        {
+            return Ok(());
+        }
+        ensure!(
+            self.contents.keeps_conditions().await.context("cannot try the bucket's writes")?,
+            "cannot serve this bucket: it has no conditional writes, so it cannot keep a hub that \
+             has been replaced from overwriting commits. Use another, or pass --accept-no-fencing"
+        );
+        Ok(())
+    }
+
+    /// A bucket that a studio has used is named together with the studio's last change of bucket, so an
     /// option that was left in a service file cannot bring it back.
     async fn is_to_replace(&mut self) -> Result<bool> {
         let id = self.id.clone();
         let is_other =
             |it: &Option<(String, BucketRecord)>| it.as_ref().is_none_or(|it| it.0 != id);
-        if is_other(&self.current().await?)
-            && self.contents.survey_log().await?.last > 0
+        let first = self.current().await?;
+        // The hub's disk is then from before its first store ran, and the bucket's log will tell it so.
+        if first.is_none() && self.terms.has_served {
+            return Ok(false);
+        }
+        if is_other(&first)
+            // Early releases kept no log there.
+            && (self.contents.survey_log().await?.last > 0
+                || (first.is_some() && self.contents.has_blocks().await?))
             // Another store may have claimed it meanwhile.
             && let current = self.current().await?
             && is_other(&current)
         {
             let changed = current.as_ref().and_then(|it| it.1.replaced_at).unwrap_or(0);
             let name = format!("{id}{changed:016x}");
-            if self.waived.take_if(|it| it.eq_ignore_ascii_case(&name)).is_some() {
+            if self.terms.waived.take_if(|it| it.eq_ignore_ascii_case(&name)).is_some() {
                 return Ok(true);
             }
             match current {
@@ -103,7 +133,7 @@ impl<'a> Claimant<'a> {
                 ),
             }
         }
-        Ok(self.waived.take_if(|it| it.eq_ignore_ascii_case(&id)).is_some())
+        Ok(self.terms.waived.take_if(|it| it.eq_ignore_ascii_case(&id)).is_some())
     }
 
     async fn claim_id(&self, replace: bool) -> Result<()> {
@@ -147,7 +177,7 @@ impl<'a> Claimant<'a> {
         let stamp = record.stamp.map(Stamp::from_be_bytes);
         let is_named =
             |waived: &mut String| stamp.is_some_and(|it| *waived == format!("{it:032x}"));
-        self.is_copy |= self.waived.take_if(is_named).is_some();
+        self.is_copy |= self.terms.waived.take_if(is_named).is_some();
         if !self.is_copy {
             self.bucket.handle_record(stamp, record.epoch);
             return Ok(());

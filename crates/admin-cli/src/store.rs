@@ -14,7 +14,7 @@ use rushes_wire::Server;
 use tokio::sync::watch;
 
 use crate::bucket::BucketOptions;
-use crate::claiming::Claimant;
+use crate::claiming::{Claimant, Terms};
 use crate::{collecting, measuring};
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
@@ -41,6 +41,13 @@ pub struct Run {
     // start that replaces the bucket. See journal/bugs/D22-copy-passes-for-bucket.md.
     #[arg(long, value_name = "ID")]
     new_bucket: Option<String>,
+    /// Let the studio take up a bucket that has no conditional writes. If its listings lag, a hub that
+    /// has been replaced can then overwrite confirmed commits
+    // Gains the use of providers that lack them; there is no figure to measure. Off because nothing
+    // can then fence a hub for certain. Give it for the first start, if the provider's listings are
+    // consistent. See journal/bugs/U8-segments-without-conditional-writes.md.
+    #[arg(long)]
+    accept_no_fencing: bool,
 }
 
 impl StoreCommand {
@@ -69,8 +76,10 @@ impl Run {
 
         // A bucket that the hub has accepted before may be read while the hub is away.
         let (accepted, id) = (enrolment.folder.join(ACCEPTED_BUCKET_FILE), bucket.id().to_owned());
-        let mut claimant = Claimant::new(&hub, &bucket, waived);
-        if !fs::read_to_string(&accepted).is_ok_and(|known| known == id) {
+        let has_served = fs::read_to_string(&accepted).is_ok_and(|known| known == id);
+        let terms = Terms { waived, has_served, accepts_no_fencing: self.accept_no_fencing };
+        let mut claimant = Claimant::new(&hub, &bucket, terms);
+        if !has_served {
             tracing::info!("asking the hub whether this is the studio's bucket");
             claimant.claim().await?;
             let recorded = File::create(&accepted)
@@ -98,6 +107,7 @@ impl Run {
         tokio::try_join!(
             claimant.keep_claiming(),
             bucket.try_deleting().map(Ok),
+            bucket.keep_last_segment().map(Ok::<_, anyhow::Error>),
             list_others(&hub, identity.id(), others),
             measuring::run(&bucket, enrolment.folder.join(GROWTH_FILE), &size),
             collecting::run(

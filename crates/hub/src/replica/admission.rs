@@ -97,6 +97,10 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
 
 /// With the bucket in reach, the replica is ready for everyone at once.
 async fn wait_for_bucket(shared: &Shared) {
+    // A new studio must first enrol its store.
+    if !rushes_ledger::has_bucket(&shared.state.view()) {
+        return;
+    }
     let (index, mut stall) =
         (shared.state.last_waiting(Kind::Bare, u64::MAX), shared.stall.subscribe());
     let recorded = shared.state.wait_for_backlog(|it| it.shown.position.index >= index);

@@ -67,8 +67,10 @@ impl Replica {
 
     /// Only the bucket can tell the only voter that its disk has not gone back.
     pub fn has_unchecked_disk(&self) -> bool {
-        let is_alone =
-            |it: View| it.progress.is_gated && it.is_only_voter(MachineId(self.shared.id));
+        let is_alone = |it: View| {
+            (it.progress.is_gated || !rushes_ledger::has_bucket(&it))
+                && it.is_only_voter(MachineId(self.shared.id))
+        };
         self.doubt().is_some() && is_alone(self.applied_view())
     }
 

@@ -10,6 +10,7 @@
 //!
 //! Both are synced to the log's header before the bearer is answered.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use super::types::LogId;
 use super::{Replica, Shared, Unavailable, admission, files, recovery};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
+const FORMER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer than two rounds that both wait for a silent machine, so only a stall lets it run out.
 const MAX_UNASKED: Duration = Duration::from_millis(3500);
 /// After a stall this machine or its network may be slow, so silence takes longer to believe.
@@ -231,6 +233,29 @@ impl Shared {
 }
 
 pub async fn keep_asking(shared: Arc<Shared>) -> Result<()> {
+    tokio::select! {
+        never = keep_asking_around(&shared) => never,
+        never = keep_calling_former_replicas(&shared) => never,
+    }
+}
+
+/// One that runs on with no store in reach would not learn otherwise that it has been replaced. Most
+/// are dead, so nothing waits for them.
+async fn keep_calling_former_replicas(shared: &Shared) -> ! {
+    loop {
+        let is_recovered = shared.log.header().rank > 0;
+        let members =
+            if is_recovered { rushes_ledger::members(&shared.state.view()) } else { Vec::new() };
+        let former = members.into_iter().filter(|it| it.role == Role::Hub && it.revoked.is_some());
+        let addresses = BTreeSet::from_iter(former.filter_map(|it| it.address));
+        let others = addresses.iter().filter(|it| **it != shared.seat.address);
+        let calls = others.map(|it| shared.compare_with(it, Role::Hub, EXCHANGE_TIMEOUT));
+        join_all(Vec::from_iter(calls)).await;
+        tokio::time::sleep(FORMER_INTERVAL).await;
+    }
+}
+
+async fn keep_asking_around(shared: &Shared) -> ! {
     loop {
         let has_stalled = shared.asked.borrow().is_some_and(|round| !round.is_recent());
         if has_stalled {

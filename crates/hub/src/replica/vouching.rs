@@ -4,7 +4,8 @@
 //! tell, since a whole majority can be outdated together. So its clients get no answer until the
 //! bucket's log is found to hold nothing that it lacks. The leader's witness reads that log, and any
 //! other replica takes the word of one that is vouched for, once it has all that the other shows.
-//! Nothing of this is stored.
+//! A disk that names no bucket may be old too, so it waits for a store to bring one. Nothing of this
+//! is stored.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::join_all;
-use rushes_ledger::{has_bucket, knows};
+use rushes_ledger::knows;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -117,11 +118,6 @@ impl Shared {
     }
 
     async fn seek_word(&self, doubt: Doubt) {
-        // A new studio must first enrol its store.
-        if !has_bucket(&self.state.view()) && self.catch_up().await.is_ok_and(|it| !has_bucket(&it))
-        {
-            return self.vouching.settle(doubt);
-        }
         let ask = async |other: Target| {
             while self.take_word_of(&other).await.is_none() {
                 sleep(CHECK_INTERVAL).await;

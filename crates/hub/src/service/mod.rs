@@ -67,6 +67,7 @@ struct Service {
     codes: OpenCodes,
     /// Stores that are not enrolled, and have no history that this replica lacks.
     heard_out: parking_lot::Mutex<std::collections::BTreeSet<MachineId>>,
+    invited: unvouched::Invited,
     read_slots: Semaphore,
     application_slots: Semaphore,
 }
@@ -94,6 +95,7 @@ impl Service {
             feeds: Feeds::default(),
             codes: OpenCodes::default(),
             heard_out: Default::default(),
+            invited: Default::default(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
             application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,

@@ -1,13 +1,23 @@
 //! What a replica answers before the bucket has vouched for it: only what it takes to bring a store
-//! and its bucket back.
+//! and its bucket back, or to set up a new studio.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::HubError;
 use rushes_hub_api::join::Application;
 use rushes_hub_api::protocol::Request;
-use rushes_ledger::Action;
+use rushes_ledger::{self as ledger, Action, InvitationId};
 
 use super::Service;
+use crate::replica::{Doubt, Unavailable};
+
+const FRESH_INVITATION: &str = "the bucket. An invitation from before it started may have been \
+    used, so make a new one with `rushes invite --role store`";
+
+/// The stores' invitations that were made here in doubt. Any earlier one may be from an old disk.
+pub(super) type Invited = Mutex<BTreeMap<InvitationId, Doubt>>;
 
 impl Service {
     pub(super) fn require_vouched_for(
@@ -20,16 +30,38 @@ impl Service {
             Request::Status | Request::Attach { .. } => Ok(()),
             _ if asker == Role::Store => Ok(()),
             // An old disk may take a workstation for an administrator's that no longer is.
-            _ if asker == Role::Hub && is_to_replace_a_store(request) => Ok(()),
+            _ if asker != Role::Hub => Ok(self.replica.require_vouched()?),
+            Request::Manage { action: Action::Invite(invitation), user: None, .. }
+                if invitation.role == Role::Store =>
+            {
+                if let Some(doubt) = self.replica.doubt() {
+                    let mut invited = self.invited.lock();
+                    invited.retain(|_, it| *it == doubt);
+                    invited.insert(invitation.id, doubt);
+                }
+                Ok(())
+            }
+            _ if goes_with_an_invitation(request) || self.is_founding() => Ok(()),
             _ => Ok(self.replica.require_vouched()?),
         }
     }
 
     pub(super) fn require_vouched_to_admit(&self, it: &Application) -> Result<(), HubError> {
-        match rushes_ledger::invitation(&self.replica.applied_view(), it.secret.id()) {
-            Some(invitation) if invitation.role == Role::Store => Ok(()),
+        let Some(doubt) = self.replica.doubt().filter(|_| !self.is_founding()) else {
+            return Ok(());
+        };
+        match ledger::invitation(&self.replica.applied_view(), it.secret.id()) {
+            Some(it) if self.invited.lock().get(&it.id) == Some(&doubt) => Ok(()),
+            Some(it) if it.role == Role::Store => {
+                Err(Unavailable::Waiting(FRESH_INVITATION.into()).into())
+            }
             _ => Ok(self.replica.require_vouched()?),
         }
+    }
+
+    /// Until a bucket has taken its first step, a studio has no file to show.
+    fn is_founding(&self) -> bool {
+        !ledger::has_bucket(&self.replica.local_view())
     }
 
     pub(super) fn require_vouched_to_pulse(&self, asker: Role) -> Result<(), HubError> {
@@ -37,18 +69,13 @@ impl Service {
     }
 }
 
-fn is_to_replace_a_store(request: &Request) -> bool {
-    match request {
-        Request::Manage { action: Action::Invite(invitation), user: None, .. } => {
-            invitation.role == Role::Store
-        }
-        other => matches!(
-            other,
-            Request::CatchUp
-                | Request::LeaseView(_)
-                | Request::Settle
-                | Request::Ticket { .. }
-                | Request::Report(_)
-        ),
-    }
+fn goes_with_an_invitation(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::CatchUp
+            | Request::LeaseView(_)
+            | Request::Settle
+            | Request::Ticket { .. }
+            | Request::Report(_)
+    )
 }

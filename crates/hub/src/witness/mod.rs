@@ -184,8 +184,7 @@ impl Witness {
             let next = last.segment + 1;
             match self.store.read_segment(next).await? {
                 Logged::Found(sealed) => last = self.recognise(next, sealed).await?,
-                Logged::Absent => break,
-                Logged::Gap => break self.require_own_end().await?,
+                Logged::Absent | Logged::Gap => break self.require_own_end().await?,
                 Logged::Gone => Err(Fenced(format!("segment {next} is long past")))?,
                 Logged::Written => Err(anyhow!("the store answered another question"))?,
             }
@@ -259,7 +258,7 @@ impl Witness {
         spawn_blocking(move || key.open(number, &sealed)).await?
     }
 
-    /// A free number proves nothing where the log has a gap: another hub may have gone on beyond it.
+    /// A free number proves nothing: its segment may have vanished, or another hub gone on beyond it.
     async fn require_own_end(&self) -> Result<()> {
         let last = self.store.survey_log().await?.last;
         if last > 0 {

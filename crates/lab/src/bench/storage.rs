@@ -34,6 +34,7 @@ impl Storage {
         let arguments = s3::store_arguments(s3.proxy.address);
         lab.set_arguments(&store, &arguments.each_ref().map(String::as_str))?;
         lab.start(&[&store])?;
+        lab.wait_for_offices()?;
         Ok(Some(s3))
     }
 }

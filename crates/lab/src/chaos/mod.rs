@@ -164,6 +164,7 @@ fn add_stores(lab: &Lab, arguments: &Arguments, has_s3: bool) -> Result<Option<B
     give_disks(lab, arguments)?;
     let bucket = has_s3.then(|| Bucket::serve(lab, &stores, arguments.minio)).transpose()?;
     lab.start(&stores)?;
+    lab.wait_for_offices()?;
     Ok(bucket)
 }
 

@@ -60,6 +60,10 @@ impl Lab {
         }
         progress.set_message(format!("starting {} office machines", machines.len()));
         self.start(&machines)?;
+        // They come online with the studio's first store.
+        if state.spec.stores == 0 {
+            return Ok(());
+        }
         progress.set_message("waiting for each office's machines to find each other");
         self.wait_for_offices()
     }

@@ -12,8 +12,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use object_store::ObjectMeta;
 use object_store::path::Path;
 
+use super::last_segment::Written;
 use super::{Ailing, Bucket};
 use crate::protocol::{Fullness, LogSurvey, Logged};
 
@@ -21,21 +23,31 @@ pub const LOG_PATH: &str = "v1/log";
 const SEGMENTS_PER_CHAPTER: u64 = 10_000;
 /// A chapter outlives its mark by this long, which is longer than NFS believes a name to be absent.
 const MARK_NOTICE: Duration = Duration::from_secs(24 * 60 * 60);
+const LAST_SEGMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Bucket {
     /// It needs nothing from the hub, which can commit nothing until this has worked.
     pub async fn append_segment(&self, number: u64, bytes: Bytes) -> Result<Logged> {
+        let logged = self.create_segment(number, &bytes).await?;
+        if logged == Logged::Written {
+            let (bucket, at) = (self.id().into(), SystemTime::now());
+            self.objects.stamps.last_segment.note(Written { bucket, number, bytes, at });
+        }
+        Ok(logged)
+    }
+
+    async fn create_segment(&self, number: u64, bytes: &Bytes) -> Result<Logged> {
         ensure!(number > 0, "the log begins at segment 1");
         // A copy that stands in for the bucket must not be given a segment.
         if self.is_away() {
             self.confirm().await?;
         }
         let path = segment_path(number);
-        let creating = self.objects.create(&path, &bytes);
+        let creating = self.objects.create(&path, bytes);
         let (is_made, early) = self.objects.beside(creating, self.check_place(number)).await?;
         if !is_made {
             return match self.read_segment(number).await? {
-                Logged::Found(found) if found == bytes => Ok(Logged::Written),
+                Logged::Found(found) if found == *bytes => Ok(Logged::Written),
                 Logged::Absent => Err(anyhow!("{path} is being written").context(Ailing)),
                 other => Ok(other),
             };
@@ -74,15 +86,13 @@ impl Bucket {
         if self.is_away() { None } else { self.objects.fullness().await.ok() }
     }
 
+    /// Whether an object can be created only once.
+    pub async fn keeps_conditions(&self) -> Result<bool> {
+        self.objects.keeps_conditions().await
+    }
+
     pub async fn survey_log(&self) -> Result<LogSurvey> {
-        let mut last = 0;
-        for chapter in self.chapters().await?.into_iter().rev() {
-            let segments = self.objects.list_level(&chapter_path(chapter)).await?.objects;
-            last = segments.iter().filter_map(|it| number_of(&it.location)).max().unwrap_or(0);
-            if last > 0 {
-                break;
-            }
-        }
+        let mut last = self.restore_end().await?;
         // A restore's drill may have only the right to read.
         let keeps_conditions = self.objects.keeps_conditions().await.ok();
         while keeps_conditions == Some(false)
@@ -91,6 +101,61 @@ impl Bucket {
             last += 1;
         }
         Ok(LogSurvey { last, keeps_conditions })
+    }
+
+    /// Keeps the last segment that this store wrote on its disk, and in the bucket, where a restore
+    /// through any other store must find it too.
+    pub async fn keep_last_segment(&self) -> ! {
+        let keep = async || {
+            let objects = self.objects.clone();
+            let saved =
+                tokio::task::spawn_blocking(move || objects.stamps.last_segment.save()).await?;
+            if let Some(own) = self.objects.stamps.last_segment.get().filter(|_| !self.is_away())
+                && self.objects.look_up(&segment_path(own.number)).await?.is_none()
+            {
+                self.restore_end().await?;
+            }
+            anyhow::Ok(saved?)
+        };
+        loop {
+            tokio::time::sleep(LAST_SEGMENT_INTERVAL).await;
+            if let Err(error) = keep().await {
+                tracing::debug!("cannot keep the end of the hub's log: {error:#}");
+            }
+        }
+    }
+
+    /// Returns the last segment's number, once the one that this store wrote is back if it was later.
+    async fn restore_end(&self) -> Result<u64> {
+        let kept = &self.objects.stamps.last_segment;
+        let (own, listed) = (kept.get(), self.last_listed().await?);
+        let last = listed.as_ref().map_or(0, |it| it.0);
+        let Some(own) = own.filter(|it| it.number != last) else { return Ok(last) };
+        self.confirm().await?;
+        // An administrator has then recovered the hub without it, through another store.
+        let has_gone_on = listed.is_some_and(|it| SystemTime::from(it.1.last_modified) > own.at);
+        if own.number < last || has_gone_on {
+            kept.forget_if(own.number);
+            return Ok(last);
+        }
+        tracing::warn!(
+            "the bucket has lost the end of the hub's log; putting segment {} back",
+            own.number
+        );
+        self.objects.create(&segment_path(own.number), &own.bytes).await?;
+        Ok(own.number)
+    }
+
+    async fn last_listed(&self) -> Result<Option<(u64, ObjectMeta)>> {
+        for chapter in self.chapters().await?.into_iter().rev() {
+            let segments = self.objects.list_level(&chapter_path(chapter)).await?.objects;
+            let numbered =
+                segments.into_iter().filter_map(|it| Some((number_of(&it.location)?, it)));
+            if let Some(last) = numbered.max_by_key(|it| it.0) {
+                return Ok(Some(last));
+            }
+        }
+        Ok(None)
     }
 
     /// Marks the chapters that end before segment `kept`, and deletes those that were marked a day ago.

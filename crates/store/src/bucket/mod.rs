@@ -22,6 +22,7 @@ mod claim;
 mod flow;
 mod folder;
 mod health;
+mod last_segment;
 mod log;
 mod objects;
 mod records;
@@ -40,7 +41,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 pub use claim::Claim;
 use folder::Unreadable;
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
 pub use objects::Backend;
@@ -165,6 +166,10 @@ impl Bucket {
     /// The same for every store over this bucket, and different for any other bucket.
     pub fn id(&self) -> &str {
         self.objects.id()
+    }
+
+    pub async fn has_blocks(&self) -> Result<bool> {
+        Ok(self.objects.pages_under("v1/blocks").try_next().await?.is_some())
     }
 
     pub fn claim(&self) -> Claim {

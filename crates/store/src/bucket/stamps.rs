@@ -14,6 +14,8 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::last_segment::LastSegment;
+
 pub type Stamp = u128;
 
 /// The bucket lacks this stamp, which the hub or this store has kept.
@@ -45,6 +47,7 @@ pub struct Stamps {
     pub own: Kept,
     /// A sibling's.
     pub seen: Kept,
+    pub last_segment: LastSegment,
     pub of_hub: Mutex<Option<Stamp>>,
     /// The operator has accepted the bucket without `own` or `seen`.
     pub is_waived: bool,
@@ -60,9 +63,10 @@ impl Stamps {
     pub fn load(file: Option<StampFile>, bucket: &str) -> Self {
         let Some(StampFile { path, waived }) = file else { return Self::default() };
         let seen = Kept::load(path.with_added_extension("seen"), bucket);
+        let last_segment = LastSegment::load(path.with_added_extension("segment"), bucket);
         let waiver = path.with_added_extension("waived");
         let (own, is_waived) = (Kept::load(path, bucket), waiver.exists());
-        let mut stamps = Self { own, seen, is_waived, waiver, ..Self::default() };
+        let mut stamps = Self { own, seen, last_segment, is_waived, waiver, ..Self::default() };
         let waived = waived.and_then(|name| Stamp::from_str_radix(&name, 16).ok());
         if waived.is_some_and(|stamp| stamps.keeps(stamp))
             && File::create(&stamps.waiver).and_then(|it| it.sync_all()).is_ok()
@@ -70,6 +74,7 @@ impl Stamps {
             stamps.is_waived = true;
             stamps.own.forget();
             stamps.seen.forget();
+            stamps.last_segment.forget();
         }
         stamps
     }

@@ -225,7 +225,8 @@ fn in_one_lab(
 fn add_store(lab: &Lab, bucket: &Proxy) -> Result<()> {
     let store = lab.add(Role::Store, None)?;
     bucket.serve(lab.inside(&store.name, || Ok(TcpListener::bind(bucket.address)?))?)?;
-    lab.start(&[store])
+    lab.start(&[store])?;
+    lab.wait_for_offices()
 }
 
 fn conditions(

@@ -113,7 +113,9 @@ fn without_conditional_writes_the_status_warns_and_a_restore_needs_the_old_repli
             false => AT_ONCE,
         }
     });
-    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let mut spec = Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address);
+    spec.store_arguments.push("--accept-no-fencing".into());
+    let studio = Studio::up(&spec);
     let key_file = save_recovery_key(&studio, "hub-1");
     commit(&studio.workstation("soho-1"), "film/cut");
     wait_until("it warns", || {
@@ -134,8 +136,11 @@ fn b4_an_old_replica_writes_nothing_beyond_a_restore_from_a_bucket_that_went_bac
     for user in ["ana", "ben", "cleo", "dev"] {
         studio.administer(&["admin", "grant", user, "film", "viewer"]).unwrap();
     }
-    studio.stop(&["hub-1"]).unwrap();
+    studio.stop(&["hub-1", "store-1"]).unwrap();
     segments(&studio)[copied..].iter().for_each(|it| fs::remove_file(it).unwrap());
+    // The store's disk has gone back too, or it would notice.
+    fs::remove_file(studio.node("store-1").unwrap().data.join("bucket-stamp.segment")).ok();
+    studio.start(&["store-1"]).unwrap();
     succeed(&mut restore_elsewhere(&studio, &[]));
     let restored = segments(&studio);
 

@@ -52,7 +52,9 @@ fn u8_without_conditional_writes_an_old_hubs_late_segment_replaces_none_of_the_r
         false => AT_ONCE,
     };
     s3.proxy.set_by_headers(unconditional);
-    let studio = Studio::up(&Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address));
+    let mut spec = Studio::spec(&[("soho", 2)]).over_s3(s3.proxy.address);
+    spec.store_arguments.push("--accept-no-fencing".into());
+    let studio = Studio::up(&spec);
     let (key_file, a) = (save_recovery_key(&studio, "hub-1"), studio.workstation("soho-1"));
     commit(&a, "film/cut");
     (0..2).for_each(|_| drop(back_up(&studio)));

@@ -1,0 +1,29 @@
+# K5: a free number was taken for the end of the hub's log
+
+**Found by** an independent test of release 1. The journal had admitted both halves.
+
+## A replica that ends just before a vanished segment
+
+**Showed.** It called itself current, served an old version, and wrote that number again.
+
+**Fix.** Before it is vouched for, it lists the log, and must have applied the last segment there. It did that only for a gap before.
+
+**Cost.** One listing of a chapter, which is up to ten requests, at each start or thaw. A stray object with a later number needs an administrator.
+
+## A restore without the last segments
+
+**Showed.** It exited 0 without a confirmed save, through the very store that had written it.
+
+| Option | Verdict |
+|---|---|
+| The store keeps the highest number, and a restore that ends below it is refused | A number says too little. A replica notes its bookmark lazily, so it can have those entries and still seem short. A second store's old number would also fence a hub that was restored with `--accept-loss` |
+| The store keeps the segment itself, and shows it on request | Every reader of the log would need a second way to find its end |
+| **The store keeps the segment, and puts it back** | Chosen. The log is then whole, or has a hole, which every reader already notices. No protocol changes |
+
+A store looks for its segment every two seconds, and whenever it is asked where the log ends. It forgets it when the operator accepts an older copy, or if the log's last segment was written later, since the hub has then been recovered through another store.
+
+**Cost.** One lookup, and at most one small synced write, every two seconds on each store.
+
+**Left.** If the stores that wrote the end are lost too, "vanished" and "never written" look alike. The comparison of times trusts the store's clock against the bucket's, and errs towards forgetting.
+
+**Test.** `true_end::k5_*`.
