@@ -111,6 +111,8 @@ fn serve(socket: BorrowedFd) -> io::Result<()> {
                 send(socket, id.unwrap_or(REFUSED), &[])?;
             }
             (id, [device]) if is_fuse(device) && ids.remove(&id) => close(device.as_fd(), id)?,
+            // The mount's last process had it from another run of this service.
+            (id, [device]) if is_fuse(device) => _ = close(device.as_fd(), id),
             _ => return Err(io::ErrorKind::InvalidInput.into()),
         }
     }

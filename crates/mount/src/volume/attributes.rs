@@ -19,6 +19,7 @@ use super::{Handle, Locked, Volume};
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::process::Sender;
+use crate::takeover::RESTART_XATTR;
 
 /// Programs size their first read by `st_blksize`, and a file's root block holds this much.
 const PREFERRED_IO_BYTES: u32 = 64 << 10;
@@ -167,6 +168,7 @@ impl Volume {
         handle: Option<FileHandle>,
         changes: SetAttr,
     ) -> Result<FileAttr> {
+        self.wake(number).await;
         // `tar` and `cp -a` set owners when they run as root, and fail if that is refused.
         let gives_away = changes.uid.is_some_and(|uid| uid != self.owner.uid && uid != sender.uid);
         if gives_away && sender.uid != 0 {
@@ -270,7 +272,8 @@ impl Volume {
     /// Each name is followed by a zero byte.
     pub async fn xattr_names(&self, number: INodeNo) -> Result<Vec<u8>> {
         let attributes = self.ask(|locked| current_attributes(locked, number)).await?;
-        let names = attributes.xattrs.into_keys().filter(|it| it.starts_with(XATTR_NAMESPACE));
+        let names =
+            attributes.xattrs.into_keys().filter(|it| xattr_name(OsStr::from_bytes(it)).is_ok());
         Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
     }
 
@@ -325,12 +328,18 @@ impl Volume {
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
                 }
-                Ok((inode.node, locked.drive.has_temporary_name(inode.node)))
+                let (node, is_scratch) = (inode.node, locked.drive.has_temporary_name(inode.node));
+                if is_scratch {
+                    self.record_patch(locked, node, patch);
+                }
+                Ok((node, is_scratch))
             })
             .await?;
         self.drop_attributes(node, Some(number));
         // The coming rename syncs a scratch file.
-        if !is_scratch {
+        if is_scratch {
+            self.forget_patches_once_durable();
+        } else {
             self.durable().await?;
         }
         Ok(())
@@ -354,7 +363,8 @@ fn current_attributes(locked: &mut Locked, number: INodeNo) -> Result<Attributes
 
 /// "Not supported" also stops `ls -l` from asking every file for its label and access list.
 fn xattr_name(name: &OsStr) -> Result<ByteBuf> {
-    match name.as_bytes().starts_with(XATTR_NAMESPACE) && name != SOCKET_XATTR && name != ID_XATTR {
+    let is_reserved = [SOCKET_XATTR, ID_XATTR, RESTART_XATTR].iter().any(|it| name == *it);
+    match name.as_bytes().starts_with(XATTR_NAMESPACE) && !is_reserved {
         true => Ok(ByteBuf::from(name.as_bytes())),
         false => Err(Errno::EOPNOTSUPP),
     }

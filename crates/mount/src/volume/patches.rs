@@ -11,7 +11,6 @@ use crate::takeover::{Entry, Held, Patch};
 
 impl Volume {
     /// Call it under the lock that made the change.
-    #[expect(dead_code)]
     pub(super) fn record_patch(&self, locked: &mut Locked, node: NodeId, patch: &AttributePatch) {
         let version = locked.drive.inherited(node).and_then(|it| it.saved).map(|it| it.version);
         let number = self.patches.fetch_add(1, Ordering::Relaxed) + 1;

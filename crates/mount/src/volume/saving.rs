@@ -85,6 +85,9 @@ impl Volume {
         if is_last && !killed && self.workstation.has_lost_freed_bytes(&writer.draft.bytes).await {
             saved = Err(Errno::EIO);
         }
+        if saved.is_ok() && !killed {
+            self.record_save(handle, Some(flush));
+        }
         // It must outlast the release's own wait.
         doubt_for(2 * Answer::MAX_WAIT);
         (saved, killed)
@@ -132,6 +135,7 @@ impl Volume {
                 self.publish(&handle).await?;
             }
             self.durable().await?;
+            self.record_save(&handle, None);
             return self.require_whole(writer);
         }
         for other in self.writers_of(handle.node) {
@@ -312,6 +316,7 @@ impl Volume {
             inode.may_end_elsewhere |= !draft.former_ends.lock().is_empty();
             let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
             inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
+            locked.inodes.record_shown(number);
         }
         if let Ok(node) = locked.inodes.node(number)
             && locked.inodes.of_node(node).len() > 1

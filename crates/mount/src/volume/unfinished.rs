@@ -39,7 +39,6 @@ impl Volume {
     }
 
     /// Call it once a `close` or an `fsync` has succeeded, and what it saved is on the disk.
-    #[expect(dead_code)]
     pub(super) fn record_save(&self, handle: &Handle, close: Option<Flush>) {
         let Some(writer) = &handle.writer else { return };
         // Under the drive's lock, so that a change is either seen here or recorded afterwards.

@@ -14,7 +14,7 @@ use crate::process::{Sender, unless_doomed};
 
 /// Leave to make a write. Keep it until the bytes are on the disk.
 pub(crate) struct Ready {
-    _room: Admission,
+    _room: Option<Admission>,
     _no_saves: Option<OwnedMutexGuard<()>>,
     _no_fills: Option<OwnedRwLockReadGuard<()>>,
     /// The bytes that it will replace, if the kernel may have them in a page.
@@ -30,22 +30,24 @@ impl Volume {
         offset: Option<u64>,
         len: u64,
     ) -> Result<Ready> {
-        if sender.is_none() {
+        if sender.is_none() && self.is_inherited(handle) && self.handle(handle).is_err() {
+            // `write` keeps its bytes, and refuses it.
             self.tell_if_stores_are_lost(handle);
+            return Ok(Ready { _room: None, _no_saves: None, _no_fills: None, replaced: None });
         }
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle)?;
         let writer @ Writer { draft, .. } = handle.writer()?;
         let room = self.workstation.room_for(&draft.bytes, len);
         let Some(sender) = sender else {
             return Ok(Ready {
-                _room: room.await,
+                _room: Some(room.await),
                 _no_saves: None,
                 _no_fills: None,
                 replaced: None,
             });
         };
         unless_doomed(sender.thread, async {
-            let _room = room.await;
+            let _room = Some(room.await);
             let _no_saves = self.await_others_snapshots(writer).await;
             let _no_fills = Some(draft.filling.clone().read_owned().await);
             let start = offset.unwrap_or_else(|| draft.bytes.len());

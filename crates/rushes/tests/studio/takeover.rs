@@ -138,7 +138,6 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
 }
 
 #[test]
-#[ignore = "its fix is not wired in yet"]
 fn w124_stores_through_a_mapping_that_a_crash_has_ended_are_kept_and_the_next_gives_sigbus() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/plate"]);
@@ -159,7 +158,6 @@ fn w124_stores_through_a_mapping_that_a_crash_has_ended_are_kept_and_the_next_gi
 }
 
 #[test]
-#[ignore = "its fix is not wired in yet"]
 fn y25_a_crash_marks_only_what_it_has_cut_short_and_only_a_rewrite_clears_that() {
     let studio = Studio::with_offices(&[("soho", 1)]);
     let (a, mut program) = (studio.workstation("soho-1"), studio.program());
@@ -211,7 +209,6 @@ fn a_crash_fails_each_writer_and_its_half_replaces_nothing() {
 }
 
 #[test]
-#[ignore = "its fix is not wired in yet"]
 fn w118_a_redirection_outlasts_a_crash_after_its_command_has_closed_it() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/out"]);
