@@ -17,3 +17,5 @@
 But it covers neither a rename over the link nor a link that is pointed elsewhere, and those were not tried.
 
 **Since.** With [Silence needs proof](../silence-needs-proof.md), the other user is always told. There is still no conflict, which `known_bug_o121_*` ask for.
+
+**Since release 2.** A link that is removed or replaced on this workstation leaves its lead at once (`rules/leads.rs`), so the first case conflicts.

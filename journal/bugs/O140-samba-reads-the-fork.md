@@ -26,3 +26,19 @@ A check on the workstation alone misses a colleague's save that it has not heard
 
 **Left.** A fork that commits before the colleague's save stays, though its data arrives later and conflicts. That is the history of a client who saved only the fork.
 A fork that is renamed to a name that had none, after it has been sent under its first name, is a plain move.
+
+## A fork and its data are one save
+
+**Found by** an independent test of release 1. A lost connection left half of a fork as the version, or the last save without its fork. An outdated save that began by deleting or renaming the file took the fork from the colleague's version.
+
+**Cause.** Samba empties a fork by cutting it to its header, which was no replacement. And the fork's first step went to the hub by itself, though the data's was taken back.
+
+**Fix.** That cut is a replacement. When a client refills a name, its fork's deletion or rename is taken back too, and becomes a deletion that belongs to this save.
+While the data is being replaced, changes to the fork stay in the queue. They then follow the data's save and share its fate, or are taken back if it never comes (`drive/src/calls/forks.rs`).
+
+**Tests.** `clients::o140_*` in `drive`.
+
+**Cost.** A fork shows elsewhere only once its data has been saved.
+
+**Left.** A fork that is closed before its data is opened is a save by itself. So is any fork after a restart of the mount, or with `--wait-for-hub`, where its `close` would wait for ever.
+A fork that is emptied in one open and filled in the next is an empty version in between.

@@ -156,6 +156,11 @@ impl Inode {
         self.met_at.as_ref().filter(|_| self.handles + self.awaited == 0 && !self.is_unlinked)
     }
 
+    /// The folder and the name by which programs know it.
+    pub fn known_at(&self) -> Option<(NodeId, Name)> {
+        self.met_at.clone().filter(|_| !self.is_unlinked)
+    }
+
     pub fn is_backed(&self) -> bool {
         self.backing.strong_count() > 0
     }

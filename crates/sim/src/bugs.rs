@@ -30,6 +30,8 @@ pub enum Bug {
     KeepingIsLoading,
     /// The hub takes a workstation's Unix users for one person.
     OneUnixUser,
+    /// The hub takes the second author of a new file to have seen the first's.
+    TwinsAreSeen,
     /// The hub takes a placeholder for an edit.
     NoPlaceholders,
     /// A workstation shows news from the hub before it has recorded it.
@@ -108,6 +110,7 @@ impl Bug {
             {
                 Scenario::Calls
             }
+            _ if self == Self::TwinsAreSeen => Scenario::Twins,
             Promise::NeverSilent => Scenario::Calls,
             Promise::TwoLosses | Promise::Progress => Scenario::Office,
             _ => Scenario::Editing,
@@ -125,6 +128,7 @@ impl Bug {
             | Self::PeeksAreLoads
             | Self::LocksAreLoads
             | Self::ForgetAncestors
+            | Self::TwinsAreSeen
             | Self::ForgetReads => Promise::OneOrder,
             Self::KeepingIsLoading | Self::OneUnixUser => Promise::NeverSilent,
             Self::NoLastCheckpoint => Promise::Progress,

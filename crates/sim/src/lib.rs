@@ -26,6 +26,8 @@ pub enum Scenario {
     Calls,
     /// Files grow in a live folder, while colleagues follow, rename and delete them.
     Recording,
+    /// Workstations make equal new files at the same names, and go on with their own.
+    Twins,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,
     /// Versions expire and collectors delete, while desks save the same blocks again.
@@ -51,9 +53,11 @@ impl Trial {
     pub fn run(self) -> Report {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
-            Scenario::Editing | Scenario::Crowded | Scenario::Calls | Scenario::Recording => {
-                editing::run(self)
-            }
+            Scenario::Editing
+            | Scenario::Crowded
+            | Scenario::Calls
+            | Scenario::Recording
+            | Scenario::Twins => editing::run(self),
             Scenario::Collecting => collecting::run(self),
             Scenario::Office => office::run(self),
         };

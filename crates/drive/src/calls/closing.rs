@@ -273,8 +273,12 @@ impl Drive {
             self.judge_mut().drop_ground(id);
             self.drop_prepared(id);
             self.keep_replaced(id, None);
+            let place = self.drafts.all[&id].place.clone();
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
+            if !self.drafts.at(&place.spot()).any(|it| self.drafts.is_being_replaced(it.0)) {
+                self.take_back_fork(now, &place);
+            }
         }
     }
 }

@@ -1,9 +1,19 @@
 //! An SMB client saves a Mac's resource fork, `._NAME`, as one with `NAME`. So the fork's operation
 //! says which version of that the client had, and the hub judges it by both.
+//!
+//! While the data is being replaced, changes to the fork stay in the queue. They go out behind its save,
+//! or are taken back if that never comes.
 
-use rushes_ledger::{OpId, Place};
+use std::time::Duration;
 
+use rushes_ledger::{OpId, Place, SaveKind};
+
+use super::joining::delay;
+use crate::state::queue::{Action, Op, Turn};
 use crate::{Caller, Drive, Now};
+
+/// A fork goes by itself if its data's save takes longer.
+const MAX_WAIT_FOR_DATA: Duration = Duration::from_secs(3600);
 
 impl Drive {
     /// For [`rushes_ledger::Submission::data_seen`]. `None` unless `fork` is the name of one, and the
@@ -29,6 +39,123 @@ impl Drive {
         handles.find(|it| self.drafts.handles[it].opener.process == caller.process)?;
         self.data_seen(now, caller, fork)
     }
+
+    /// The caller has begun to refill `data`, which it had emptied. If it has taken the fork away too,
+    /// that was no deletion or rename either, but part of this save.
+    pub(super) fn rejoin_fork(&mut self, now: Now, caller: &Caller, data: &Place) {
+        let Some(fork) = fork_of(data).filter(|_| caller.process.is_client()) else { return };
+        if self.has_emptied(caller, &fork)
+            && self.first_step_at(now, caller, &fork).is_some()
+            && self.rejoin(now, caller, &fork).is_some()
+            && let Some(shown) = self.shown_at(&fork.spot())
+        {
+            let data_seen = self.data_seen(now, caller, &fork);
+            self.clear(now, caller, &shown);
+            if let Some(turn) = self.queue.last_at(&fork.spot()) {
+                self.queue.rewrite(turn, |op| op.data_seen = data_seen);
+                self.hold_fork(now, turn);
+            }
+        }
+    }
+
+    /// Call it once an operation at `at` has been queued.
+    pub(super) fn hold_if_fork(&mut self, now: Now, at: &Place) {
+        let Some((data, turn)) = data_of(at).zip(self.queue.last_at(&at.spot())) else { return };
+        let op = &self.queue.ops[&turn];
+        let is_alone = op.is_kind(SaveKind::Ordinary) && op.taken().is_none();
+        let is_replaced =
+            self.drafts.at(&data.spot()).any(|it| self.drafts.is_being_replaced(it.0));
+        if op.data_seen.is_some()
+            && (is_alone || matches!(op.action, Action::Clear(_)))
+            && (is_replaced || !self.held_forks(&data).is_empty())
+        {
+            self.hold_fork(now, turn);
+        }
+    }
+
+    /// Where a `close` waits for its commit, the client would never go on to finish the data.
+    fn hold_fork(&mut self, now: Now, turn: Turn) {
+        if !self.settings.closes_wait {
+            self.queue.rewrite(turn, |op| {
+                op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_DATA);
+                (op.progress.delayed_at, op.progress.awaits_data) = (None, true);
+            });
+        }
+    }
+
+    fn held_forks(&self, data: &Place) -> Vec<Turn> {
+        let Some(fork) = fork_of(data).filter(|_| self.queue.next_timer().is_some()) else {
+            return Vec::new();
+        };
+        let turns = self.queue.index.names.all(&fork.spot());
+        let is_held = |it: &Turn| {
+            let progress = &self.queue.ops[it].progress;
+            progress.awaits_data && progress.never_sent
+        };
+        turns.filter(is_held).collect()
+    }
+
+    /// With a `save` of the data, they follow that, and conflict if it does.
+    pub(super) fn release_fork(&mut self, now: Now, data: &Place, save: Option<OpId>) {
+        let held = self.held_forks(data);
+        let Some((&first, fork)) = held.first().zip(fork_of(data)) else { return };
+        let is_last =
+            self.queue.index.names.all(&fork.spot()).all(|it| it < first || held.contains(&it));
+        for turn in held {
+            let Some(mut op) = self.queue.remove(turn) else { continue };
+            (op.progress.not_before, op.progress.awaits_data) = (None, false);
+            // Samba renames a new fork into place just after its data.
+            if op.awaits_refill {
+                delay(&mut op, now);
+            }
+            match save.filter(|_| is_last) {
+                Some(_) => self.queue.push(Op { data_seen: save, ..*op }),
+                None => self.queue.insert(turn, op),
+            }
+        }
+    }
+
+    /// A client has renamed a file from the first of these names to the second.
+    pub(super) fn release_forks_after_rename(&mut self, now: Now, from: &Place, to: &Place) {
+        self.release_fork(now, from, None);
+        if !self.drafts.at(&to.spot()).any(|it| it.1.dirty) {
+            let save = self.queue.last_at(&to.spot()).map(|it| &self.queue.ops[&it]);
+            self.release_fork(now, to, save.filter(|it| it.put().is_some()).map(|it| it.id));
+        }
+    }
+
+    /// The data stays at its last save, so the fork does. What was written to it is kept as unfinished.
+    pub(super) fn take_back_fork(&mut self, now: Now, data: &Place) {
+        let held = self.held_forks(data);
+        let Some(fork) = fork_of(data).filter(|_| !held.is_empty()) else { return };
+        if self.shown_at(&data.spot()).is_none() {
+            return self.release_fork(now, data, None);
+        }
+        let spot = fork.spot();
+        self.observing(now.wall_ns, vec![fork], |drive| {
+            for turn in held.into_iter().rev() {
+                let op = &drive.queue.ops[&turn];
+                if let Some((id, base)) = op.put().map(|it| (op.id, it.base)) {
+                    drive.judge_mut().note_unmarked(&spot, id, base);
+                    drive.queue.rewrite(turn, |op| {
+                        (op.progress.not_before, op.progress.awaits_data) = (None, false);
+                        if let Action::Put(put) = &mut op.action {
+                            (put.kind, op.data_seen) = (Some(SaveKind::Unfinished), None);
+                        }
+                    });
+                } else if let Some(removed) =
+                    drive.queue.take_back(turn).and_then(|it| Some(it.taken()?.version))
+                {
+                    drive.judge_mut().note_taken_back(&Caller::default(), &spot, removed);
+                    drive.judge_mut().note_emptier(&spot, None);
+                }
+            }
+        });
+    }
+}
+
+fn fork_of(data: &Place) -> Option<Place> {
+    Some(Place { folder: data.folder, name: data.name.fork()? })
 }
 
 pub(crate) fn data_of(fork: &Place) -> Option<Place> {

@@ -178,6 +178,7 @@ impl Drive {
         for (spot, inner) in Vec::from_iter(known.map(|it| (it.place().spot(), it.id))) {
             self.judge_mut().note_folder_left(&spot, inner, None);
         }
+        self.judge_mut().note_forgotten_links(folder);
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);

@@ -49,6 +49,8 @@ impl Drive {
             sent.formerly = self.salvage.former_ids(self.machine);
             sent.replaces_nothing = self.salvage.at_empty_names.contains_key(&sent.operation.id);
             sent.may_be_duplicate = self.may_be_duplicate(sent);
+            sent.proof.precedes_verdict |= self.follows_queued_creation(sent.operation.id);
+            sent.proof.is_edit_at_temporary_name = self.is_edit_at_temporary_name(sent);
             sent.abandoned = self.abandoned_for(sent.operation.id);
         }
         batch
@@ -62,8 +64,56 @@ impl Drive {
             _ => return false,
         };
         let file = self.queue.turn_of(sent.operation.id).map(|it| self.queue.ops[&it].file);
-        (!self.settings.is_lock(&at.name) || self.is_only_flocked(&at.spot()))
+        !sent.proof.holds_lock
+            && (!self.settings.is_lock(&at.name) || self.is_only_flocked(&at.spot()))
             && file.is_some_and(|it| !self.locks.is_held(it))
+    }
+
+    /// Whether the operation goes on from a new file, which may yet prove to be a colleague's too.
+    fn follows_queued_creation(&self, id: OpId) -> bool {
+        let Some(turn) = self.queue.turn_of(id) else { return false };
+        let (op, names) = (&self.queue.ops[&turn], &self.queue.index.names);
+        let mut used = versions_used_by(op);
+        let is_creation = |it: &Op, version| {
+            it.filling().is_some_and(|it| it.1 == version)
+                && it.put().is_none_or(|it| it.base == Base::Nothing)
+        };
+        used.any(|version| {
+            self.judge().was_overtaken(version)
+                || op.places().any(|at| {
+                    let earlier = names.before(&at.spot(), turn).map(|it| &self.queue.ops[&it]);
+                    earlier
+                        .rev()
+                        .find(|it| it.filling().is_some())
+                        .is_some_and(|it| is_creation(it, version))
+                })
+        })
+    }
+
+    /// If `op` has gone to another file, what was queued behind it has not seen that one.
+    fn note_if_duplicate(&mut self, op: &Op, landed: FileId) {
+        let is_new = op.put().is_none_or(|it| it.base == Base::Nothing);
+        let Some((at, version, _)) = op.filling().filter(|_| is_new && landed != op.file) else {
+            return;
+        };
+        if self.queue.last_at(&at.spot()).is_some()
+            || self.drafts.at(&at.spot()).any(|it| it.1.dirty)
+        {
+            self.judge_mut().note_overtaken(version);
+        }
+        for turn in Vec::from_iter(self.queue.index.names.all(&at.spot())) {
+            if versions_used_by(&self.queue.ops[&turn]).any(|it| it == version)
+                && let Some(later) = self.queue.ops.edit(&turn)
+            {
+                later.proof.precedes_verdict = true;
+            }
+        }
+    }
+
+    fn is_edit_at_temporary_name(&self, sent: &Submission) -> bool {
+        let Change::Put(put) = &sent.operation.change else { return false };
+        put.base.version().is_some_and(|it| sent.proof.loaded.contains(&it))
+            && self.settings.is_temporary(&put.at.name)
     }
 
     pub fn has_leases(&self) -> bool {
@@ -219,6 +269,7 @@ impl Drive {
                     op.file = landed;
                 }
             }
+            drive.note_if_duplicate(&op, landed);
             let named: Vec<_> = updates.iter().map(Update::file).collect();
             let emptied = emptied_spots(&op, &updates);
             drive.apply_updates(now, at.index, updates);
@@ -295,10 +346,21 @@ impl Drive {
             && !known.entry.is_folder()
             // Otherwise the node may have gone on to another name, whose verdict came first.
             && self.queue.last_at(&at.spot()).is_none()
+            && !self.takes_hubs_node(op, file)
         {
             self.bind_node(filling.node, file);
             self.keep_apart(filling.node);
         }
+    }
+
+    /// Samba's share modes go by inode numbers, so two people's mounts must give one file the same.
+    fn takes_hubs_node(&self, op: &Op, file: FileId) -> bool {
+        op.put().is_some_and(|put| {
+            put.base == Base::Nothing
+                && file != op.file
+                && !op.proof.clients.is_empty()
+                && self.drafts.of(put.filling.node).next().is_none()
+        })
     }
 
     /// The hub found a folder of the same name, and `from` is now another id for it.
@@ -419,6 +481,11 @@ impl Drive {
         }
         self.tasks.extend(outcome.map(|outcome| Task::Answer { request: id, outcome }));
     }
+}
+
+/// The versions that it replaces or takes from a name.
+fn versions_used_by(op: &Op) -> impl Iterator<Item = OpId> {
+    op.put().and_then(|it| it.base.version()).into_iter().chain(op.taken().map(|it| it.version))
 }
 
 fn spot_filled_by(op: OpId, updates: &[Update]) -> Option<Spot> {

@@ -32,7 +32,7 @@ impl Drive {
         let is_exempt = op.is_request()
             || put.kind != SaveKind::Ordinary
             || put.purpose.is_of_content()
-            || proof.has_read_under_lock
+            || proof.is_deliberate
             || proof.refills_own_move
             || is_backups_name(&put.at.name);
         // Without a proof to take away, its owners are told already.

@@ -333,3 +333,21 @@ fn c8_renaming_a_file_away_and_back_is_not_reading_it() {
         assert_eq!(a.status().notices.len(), usize::from(!user_reads), "{renames} {user_reads}");
     }
 }
+
+#[test]
+fn z21_a_version_that_is_opened_after_it_has_left_its_name_is_a_base_there() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    let (folder, found) = (a.stat("p").unwrap().node, a.stat("p/f").unwrap());
+    b.unlink("p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.judge(|it, now| {
+        let version = (found.node, found.saved.unwrap().version);
+        let (_, reading) = it.open_departed(now, &editor, version, (folder, found.name)).unwrap();
+        it.note_read(now, &editor, &reading, rushes_drive::BytesRead::ALL);
+    });
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/f", "stale");
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), b.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}

@@ -201,3 +201,74 @@ fn o176_so_does_a_miss_of_a_folder_that_the_other_machine_then_makes() {
         assert_eq!(hub.conflicts().len(), usize::from(has_missed && !has_read));
     }
 }
+
+#[test]
+fn o140_a_stale_save_in_steps_leaves_the_colleagues_version_its_fork() {
+    for (by_renames, is_stale) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+        is_stale.then(|| edit_data(&mut b));
+        if by_renames {
+            a.write(&mac, "p/new.tmp", "mine");
+            for (from, to) in [("f", "old.tmp"), ("._f", "._old.tmp"), ("new.tmp", "f")] {
+                a.rename(&mac, &format!("p/{from}"), &format!("p/{to}")).unwrap();
+            }
+            ["p/._old.tmp", "p/old.tmp"].iter().for_each(|it| a.unlink_as(&mac, it).unwrap());
+        } else {
+            ["p/._f", "p/f"].iter().for_each(|it| a.unlink_as(&mac, it).unwrap());
+            a.write(&mac, "p/f", "mine");
+        }
+        sync(&mut a, &mut b);
+        let fork = b.stat("p/._f").is_ok().then(|| b.peek("p/._f"));
+        let (mut conflicts, expected) = (hub.conflicts(), ["/p/._f", "/p/f"]);
+        conflicts.sort();
+        assert_eq!(fork.as_deref(), is_stale.then_some("first"), "{by_renames} {is_stale}");
+        assert_eq!(conflicts, expected[..if is_stale { 2 } else { 0 }], "{by_renames} {is_stale}");
+    }
+}
+
+#[test]
+fn o140_a_save_that_is_cut_short_leaves_the_last_with_its_fork() {
+    for change in ["deleted first", "deleted", "replaced"] {
+        let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+        if change == "deleted first" {
+            ["p/._f", "p/f"].iter().for_each(|it| a.unlink_as(&mac, it).unwrap());
+        }
+        let data = a.open_empty(&mac, "p/f").unwrap();
+        a.put(&data, "half");
+        (change == "deleted").then(|| a.unlink_as(&mac, "p/._f").unwrap());
+        (change == "replaced").then(|| a.write(&mac, "p/._f", "second"));
+        a.sync();
+        a.kill(&mac, &data);
+        sync(&mut a, &mut b);
+        for station in [&mut a, &mut b] {
+            assert_eq!(["p/f", "p/._f"].map(|it| station.peek(it)), ["v1", "first"], "{change}");
+        }
+        ["p/f", "p/._f"].iter().for_each(|it| a.write(&mac, it, "again"));
+        a.sync();
+        assert!(hub.conflicts().is_empty(), "{change}");
+    }
+}
+
+#[test]
+fn o140_a_fork_that_is_finished_before_its_data_conflicts_with_that() {
+    let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+    let data = a.open_empty(&mac, "p/f").unwrap();
+    a.put(&data, "mine");
+    a.write(&mac, "p/._f", "mine");
+    a.sync();
+    edit_data(&mut b);
+    a.close(&mac, &data);
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek("p/._f"), hub.conflicts().len()), ("first".into(), 2));
+}
+
+#[test]
+fn o140_half_of_a_fork_is_no_version() {
+    let (_hub, mut a, mut b, mac) = with_fork(Some("first"));
+    let fork = a.open(&mac, "p/._f", OpenFlags::default()).unwrap();
+    a.drive.truncated(a.now(), fork.handle, Some(mac.process), 2);
+    a.put(&fork, "half");
+    a.kill(&mac, &fork);
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/._f"), "first");
+}

@@ -1,6 +1,6 @@
-//! Two new files with one name and the same bytes are one.
+//! Two new files with one name and the same bytes are one file, and each is its author's work.
 
-use rushes_ledger::VersionKind;
+use rushes_ledger::{AttributePatch, VersionKind};
 
 use crate::support::*;
 
@@ -22,25 +22,26 @@ fn meet(a: &mut Station, b: &mut Station) {
 }
 
 #[test]
-fn n7_they_make_one_version_however_they_were_saved() {
+fn n7_they_make_one_file_however_they_were_saved() {
     for style in Style::ALL {
         let (hub, [(mut a, _), (mut b, _)]) = both_create("p/f", style);
         meet(&mut a, &mut b);
         assert_eq!([a.names("p"), b.names("p")], [["f"], ["f"]], "{style:?}");
         let kinds = Vec::from_iter(hub.everything()["/p/f"][0].1.iter().map(|it| it.kind));
-        assert_eq!(kinds, [VersionKind::Saved, VersionKind::Yielded], "{style:?}");
+        assert_eq!(kinds, [VersionKind::Saved; 2], "{style:?}");
         assert!(a.status().notices.is_empty() && b.status().notices.is_empty(), "{style:?}");
     }
 }
 
 #[test]
-fn n7_either_author_may_go_on_and_the_other_then_conflicts() {
+fn n7_an_author_who_has_seen_both_goes_on_and_the_other_then_conflicts() {
     for first in [0, 1] {
         let (hub, mut both) = both_create("p/f", Style::Truncate);
         let [(a, _), (b, _)] = &mut both;
         meet(a, b);
         both.rotate_left(first);
         let [(one, ones), (other, others)] = &mut both;
+        (first == 0).then(|| one.read(ones, "p/f"));
         one.write(ones, "p/f", "first");
         sync(one, other);
         assert!(hub.conflicts().is_empty(), "{first}");
@@ -50,19 +51,119 @@ fn n7_either_author_may_go_on_and_the_other_then_conflicts() {
     }
 }
 
-#[test]
-fn n7_what_was_queued_behind_a_duplicate_applies_to_the_file() {
-    let (hub, [(mut a, _), (mut b, bob)]) = both_create("p/f", Style::Truncate);
-    b.rename(&bob, "p/f", "p/g").unwrap();
-    b.write(&bob, "p/g", "edited");
-    meet(&mut a, &mut b);
-    assert_eq!((a.names("p"), a.peek("p/g")), (vec!["g".into()], "edited".into()));
-    assert!(hub.conflicts().is_empty());
+/// One of the two, offline, has made `change` without knowing of the other's file. Returns their
+/// station first.
+fn unaware(
+    who: usize,
+    style: Style,
+    change: impl Fn(&mut Station, &Caller),
+) -> (Hub, Station, Station) {
+    let (hub, mut both) = both_create("p/f", style);
+    both[0].0.disconnect();
+    both[1].0.sync();
+    change(&mut both[who].0, &both[who].1.clone());
+    for (station, _) in both.iter_mut().rev() {
+        station.connect();
+        station.sync();
+    }
+    both.rotate_left(who);
+    let [(mut one, _), (mut other, _)] = both;
+    sync(&mut other, &mut one);
+    (hub, one, other)
+}
 
-    let (_hub, [(mut a, _), (mut b, bob)]) = both_create("p/f", Style::Truncate);
+fn cases() -> impl Iterator<Item = (usize, Style)> {
+    [0, 1].into_iter().flat_map(|who| Style::ALL.map(|style| (who, style)))
+}
+
+#[test]
+fn y14_a_save_that_has_not_seen_the_other_file_conflicts() {
+    for (who, style) in cases() {
+        let (_hub, _, mut other) = unaware(who, style, |at, by| at.write(by, "p/f", "proxy"));
+        let outcome = (other.peek("p/f"), other.sides("p"));
+        assert_eq!(outcome, ("same".into(), vec!["proxy".into()]), "{who} {style:?}");
+    }
+}
+
+#[test]
+fn y14_such_a_deletion_leaves_the_file_and_is_told() {
+    for (who, style) in cases() {
+        let (hub, mut one, mut other) =
+            unaware(who, style, |at, by| at.unlink_as(by, "p/f").unwrap());
+        assert_eq!([one.peek("p/f"), other.peek("p/f")], ["same"; 2], "{who} {style:?}");
+        assert!(hub.conflicts().is_empty() && one.was_told("was not deleted"), "{who} {style:?}");
+    }
+}
+
+#[test]
+fn y14_such_a_rename_takes_nobodys_file() {
+    for (who, style) in cases() {
+        let (hub, mut one, mut other) = unaware(who, style, |at, by| {
+            at.rename(by, "p/f", "p/g").unwrap();
+            at.write(by, "p/g", "edited");
+        });
+        for station in [&mut one, &mut other] {
+            assert_eq!(
+                ["p/f", "p/g"].map(|it| station.peek(it)),
+                ["same", "edited"],
+                "{who} {style:?}"
+            );
+        }
+        assert!(hub.conflicts().is_empty(), "{who} {style:?}");
+    }
+}
+
+#[test]
+fn y14_it_goes_once_both_have_deleted_it() {
+    let (hub, [(mut a, ann), (mut b, bob)]) = both_create("p/f", Style::Truncate);
+    a.disconnect();
+    a.unlink_as(&ann, "p/f").unwrap();
     b.unlink_as(&bob, "p/f").unwrap();
+    for station in [&mut b, &mut a] {
+        station.connect();
+        station.sync();
+    }
+    assert!(a.names("p").is_empty() && hub.conflicts().is_empty());
+}
+
+#[test]
+fn y14_it_keeps_the_attributes_of_both_and_both_own_it() {
+    let (hub, [(mut a, _), (mut b, _)]) = both_create("p/f", Style::Truncate);
+    for (station, mode, name) in [(&mut a, 0o755, "user.ann"), (&mut b, 0o640, "user.bob")] {
+        let xattrs = [(name.as_bytes().to_vec().into(), Some(vec![1].into()))].into();
+        station
+            .set("p/f", AttributePatch { mode: Some(mode), xattrs, ..Default::default() })
+            .unwrap();
+        station.sync();
+    }
     meet(&mut a, &mut b);
-    assert!(a.names("p").is_empty() && a.was_told("deleted by someone who had not read it"));
+    let attributes = hub.entry("p/f").attributes;
+    assert_eq!((attributes.mode, attributes.xattrs.len()), (0o750, 2));
+    let mut c = third(&hub);
+    c.unlink("p/f").unwrap();
+    c.sync();
+    for station in [&mut a, &mut b] {
+        station.sync();
+        assert!(station.was_told("deleted by someone who had not read it"));
+    }
+}
+
+#[test]
+fn y14_a_file_that_was_saved_under_a_lock_or_is_spelt_otherwise_conflicts() {
+    for (name, is_locked) in [("p/f", true), ("p/F", false)] {
+        let ((hub, mut a, mut b), bob) = (pair(), process());
+        assert!(b.names("p").is_empty());
+        b.disconnect();
+        a.write(&process(), "p/f", "same");
+        a.sync();
+        let opened = b.open_empty(&bob, name).unwrap();
+        b.put(&opened, "same");
+        is_locked.then(|| crate::guard::lock(&mut b, &opened));
+        b.close(&bob, &opened);
+        b.drive.unlock(b.now(), opened.node);
+        meet(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/f"], "{name}");
+    }
 }
 
 #[test]
@@ -70,6 +171,7 @@ fn n7_a_duplicate_is_no_base_for_a_later_version() {
     let (hub, [(mut a, ann), (mut b, bob)]) = both_create("p/f", Style::Truncate);
     meet(&mut a, &mut b);
     b.disconnect();
+    a.read(&ann, "p/f");
     for content in ["other", "same"] {
         a.write(&ann, "p/f", content);
         a.sync();
@@ -95,4 +197,15 @@ fn n7_lock_files_and_edits_still_conflict() {
     a.sync();
     meet(&mut a, &mut b);
     assert_eq!(a.sides("p"), ["same"]);
+}
+
+#[test]
+fn y14_a_save_whose_first_step_came_before_the_verdict_conflicts() {
+    let (_hub, [(mut a, _), (mut b, bob)]) = both_create("p/f", Style::Truncate);
+    b.unlink_as(&bob, "p/f").unwrap();
+    b.connect();
+    b.run();
+    b.write(&bob, "p/f", "proxy");
+    sync(&mut b, &mut a);
+    assert_eq!((a.peek("p/f"), a.sides("p")), ("same".into(), vec!["proxy".into()]));
 }

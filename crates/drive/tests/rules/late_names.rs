@@ -83,9 +83,8 @@ fn o179_a_save_through_its_scratch_folder_follows_a_rename() {
 }
 
 #[test]
-#[should_panic(expected = "sedan.obj")]
-fn known_bug_o157_an_edit_follows_a_rename_from_a_name_that_only_looks_temporary() {
-    let ((_hub, mut a, mut b), editor) = (pair(), process());
+fn o157_an_edit_that_cannot_follow_a_rename_from_a_name_that_looks_temporary_conflicts() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
     a.write(&process(), "p/sedan.obj", "first");
     sync(&mut a, &mut b);
     a.read(&editor, "p/sedan.obj");
@@ -95,7 +94,8 @@ fn known_bug_o157_an_edit_follows_a_rename_from_a_name_that_only_looks_temporary
     b.sync();
     a.connect();
     sync(&mut a, &mut b);
-    assert_eq!((b.names("p"), b.peek("p/final")), (vec!["final".into()], "edit".into()));
+    assert_eq!((hub.conflicts(), b.sides("p")), (vec!["/p/sedan.obj".into()], vec!["edit".into()]));
+    assert_eq!(b.peek("p/final"), "first");
 }
 
 #[test]

@@ -220,3 +220,31 @@ fn o91_a_tool_may_save_its_users_file_in_a_folder_that_a_link_has_come_to() {
         assert_eq!(hub.conflicts(), [""; 0], "{is_link_first}");
     }
 }
+
+#[test]
+fn z24_what_was_loaded_through_a_link_outlasts_the_forgetting_of_its_folder() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    let others = Vec::from_iter((0..10).map(|it| format!("q/{it}")));
+    ["p/edit", "q"]
+        .into_iter()
+        .chain(others.iter().map(String::as_str))
+        .for_each(|it| _ = b.mkdir(it));
+    others
+        .iter()
+        .for_each(|it| (0..5).for_each(|file| b.write(&process(), &format!("{it}/{file}"), "x")));
+    b.write(&process(), "p/edit/v1", "v1");
+    b.symlink("p/edit/f", "v1").unwrap();
+    b.sync();
+    a.settings.max_view_entries = 20;
+    a.restart();
+    a.read(&editor, "p/edit/v1");
+    for folder in &others {
+        hub.pass(Duration::from_secs(1));
+        a.names(folder);
+    }
+    b.save(&process(), "p/edit/f", "bob", Style::Rsync).unwrap();
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/edit/f", "ann");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/edit/f"]);
+}

@@ -211,19 +211,20 @@ fn o120_replacing_another_users_file_after_a_first_peek_is_announced() {
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o121_a_link_that_another_user_has_replaced_is_guarded_before_that_commits() {
-    let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
-    a.write(&editor, "p/v1", "v1");
-    a.symlink("p/f", "v1").unwrap();
-    a.sync();
-    a.disconnect();
-    a.unlink_as(&bob, "p/f").unwrap();
-    a.write(&bob, "p/f", "bob");
-    a.write(&editor, "p/f", "stale");
-    a.connect();
-    a.sync();
-    assert!(!hub.conflicts().is_empty(), "the stale save wins");
+fn o121_a_link_that_another_user_has_replaced_is_guarded_before_that_commits() {
+    for renames in [false, true] {
+        let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
+        a.write(&editor, "p/v1", "v1");
+        a.symlink("p/f", "v1").unwrap();
+        a.sync();
+        a.disconnect();
+        (!renames).then(|| a.unlink_as(&bob, "p/f").unwrap());
+        a.save(&bob, "p/f", "bob", if renames { Style::Rsync } else { Style::Truncate }).unwrap();
+        a.write(&editor, "p/f", "stale");
+        a.connect();
+        a.sync();
+        assert!(!hub.conflicts().is_empty(), "the stale save wins: {renames}");
+    }
 }
 
 #[test]

@@ -1,26 +1,103 @@
-//! Two new files with one name and the same bytes are one file.
+//! Two new files with one name and the same bytes are two versions of one file, and each is its
+//! author's work.
 //!
-//! The second is only noted in history. Until the file's next version, the operation of either is a
-//! base, so both authors can go on, and the second of their edits conflicts as usual.
+//! Until the next version, the file stands for all of those *twins*. A change that was made without
+//! knowing of the others may touch only its own: a save conflicts, a deletion leaves the file to the
+//! rest, and a rename makes a copy.
+//!
+//! The eighth edition only noted the second in history, and took either operation for a base.
 
-use super::conflicts::objection;
-use super::{Op, Step};
+use super::conflicts::{objection, shown_again};
+use super::folders::Site;
+use super::{Op, Step, Stop};
 use crate::tree::{Stored, Tree};
-use crate::{Base, OpId, Purpose, Rules, TablesMut, Version, VersionKind};
+use crate::{
+    Access, Attributes, Base, Case, FileId, Name, OpId, Place, Purpose, Put, Refusal, Rules, Seen,
+    TablesMut, Verdict, Version, VersionKind,
+};
 
-/// Whether `item`, saved on `base`, is a new file that `stored` already is.
-pub(super) fn is_duplicate(op: &Op, stored: &Stored, base: Base, item: &Version) -> bool {
-    let entry = &stored.entry;
-    op.may_be_duplicate
-        && base == Base::Nothing
-        && item.content.as_ref() == Some(&entry.content)
-        && entry.purpose != Purpose::Placeholder
-        && !entry.is_growing()
-        && objection(op, stored, None).is_none()
-}
+/// A file's next twin is a conflict.
+const MAX_TWINS: usize = 1024;
 
 impl<T: TablesMut> Step<'_, T> {
-    /// Whether `seen` was a duplicate of the current version.
+    /// Whether `item`, saved on `base` at `name`, is a new file that `stored` already is.
+    pub(super) fn is_duplicate(
+        &self,
+        op: &Op,
+        stored: &Stored,
+        (name, base): (&Name, Base),
+        item: &Version,
+    ) -> bool {
+        let entry = &stored.entry;
+        let is_spelt_alike = || name.key_as(Case::Sensitive) == entry.name.key_as(Case::Sensitive);
+        op.may_be_duplicate
+            && base == Base::Nothing
+            && item.content.as_ref() == Some(&entry.content)
+            && entry.purpose != Purpose::Placeholder
+            && !entry.is_growing()
+            && objection(op, stored, None).is_none()
+            && (self.rules < Rules::Ninth
+                || (is_spelt_alike() && self.twins_of(entry).len() < MAX_TWINS))
+    }
+
+    pub(super) fn add_twin(&mut self, old: &Stored, item: Version) -> Verdict {
+        let (mut stored, mut twins) = (old.clone(), self.take_twins(&old.entry));
+        twins.push(old.entry.made_by);
+        twins.retain(|it| *it != item.op);
+        let attributes = with_those_of_twin(item.attributes.clone(), &old.entry.attributes);
+        self.add_version(&mut stored, Version { attributes, ..item });
+        self.set_twins(&stored.entry, twins);
+        self.store(Some(old), &stored);
+        Verdict::Committed { file: stored.entry.id }
+    }
+
+    /// Whether `seen` is one of the file's twins, and the operation in hand knows of no other.
+    pub(super) fn is_one_twin(&self, stored: &Stored, seen: OpId) -> bool {
+        let may_be =
+            self.rules >= Rules::Ninth && (seen != stored.entry.made_by || self.precedes_verdict());
+        let twins = if may_be { self.twins_of(&stored.entry) } else { Vec::new() };
+        twins.contains(&seen) || (seen == stored.entry.made_by && !twins.is_empty())
+    }
+
+    /// The file no longer stands for that twin.
+    pub(super) fn drop_twin(&mut self, old: &Stored, twin: OpId) {
+        let (mut stored, mut twins) = (old.clone(), self.take_twins(&old.entry));
+        twins.retain(|it| *it != twin);
+        let last = twins.last().filter(|_| twin == old.entry.made_by);
+        let last = last.and_then(|it| self.tables.version_made_by(old, *it));
+        if let Some(last) = last.filter(|it| it.expired.is_none()) {
+            twins.pop();
+            let attributes = with_those_of_twin(last.attributes.clone(), &old.entry.attributes);
+            self.add_version(&mut stored, Version { attributes, ..shown_again(last) });
+            self.store(Some(old), &stored);
+        }
+        self.set_twins(&stored.entry, twins);
+    }
+
+    /// A rename of the twin `seen` to a free name.
+    pub(super) fn move_twin(
+        &mut self,
+        op: &Op,
+        (from, stored): (&Seen, &Stored),
+        seen: &Version,
+        (site, to): (&Site, &Place),
+    ) -> Result<Verdict, Stop> {
+        op.caller.require(Access::Editor, site.file_project())?;
+        self.require_own_name(site.folder(), &to.name)?;
+        let id = FileId::new(op.id.incarnation, op.id.sequence);
+        let content = seen.content.clone().filter(|_| seen.expired.is_none());
+        let content = content.ok_or(Refusal::NotFound)?;
+        let put = Put::new(id, Base::Nothing, to.clone(), content, seen.attributes.clone());
+        self.require_free(op, site, &put, None)?;
+        self.require_clearable(op, from)?;
+        let item = self.item_like(op, VersionKind::Saved, seen);
+        let item = Version { op: seen.op, purpose: seen.purpose, ..item };
+        let verdict = self.put_afresh(op, site, &put, None, item);
+        self.drop_twin(stored, from.version);
+        Ok(verdict)
+    }
+
+    /// Whether `seen` was a duplicate of the current version, as the eighth edition made them.
     pub(super) fn stands_for_current(&self, stored: &Stored, seen: OpId) -> bool {
         let entry = &stored.entry;
         self.rules >= Rules::Eighth
@@ -31,4 +108,14 @@ impl<T: TablesMut> Step<'_, T> {
                     && it.content.as_ref() == Some(&entry.content)
             })
     }
+}
+
+/// What the other's author can run stays so, and their extended attributes stay unless these differ.
+fn with_those_of_twin(own: Attributes, other: &Attributes) -> Attributes {
+    let mut both = own.clone();
+    both.mode |= other.mode & (own.mode >> 2) & 0o111;
+    for (name, value) in &other.xattrs {
+        both.xattrs.entry(name.clone()).or_insert_with(|| value.clone());
+    }
+    if both.is_within_limits() { both } else { own }
 }

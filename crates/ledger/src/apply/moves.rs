@@ -49,7 +49,13 @@ impl<T: TablesMut> Step<'_, T> {
             (_, Some(other)) if other.entry.id != stored.entry.id => {
                 let over_backup = backed_up(from, to)
                     .and_then(|of| self.base_over_backup(&site, &other, &of.at, Base::Nothing));
-                self.collide(op, from, &other, &seen, over_backup.unwrap_or(Base::Nothing))
+                self.collide(
+                    op,
+                    from,
+                    &other,
+                    &seen,
+                    (&to.name, over_backup.unwrap_or(Base::Nothing)),
+                )
             }
             // Someone else has made the same move.
             (_, Some(_)) if !self.is_at(&stored, &start, &from.at.name) => {
@@ -60,6 +66,12 @@ impl<T: TablesMut> Step<'_, T> {
                     && self.is_at(&stored, &start, &from.at.name) =>
             {
                 self.save_late_as(op, from, &seen, &site, to)
+            }
+            (_, None)
+                if self.leaves_twins(op, &stored, from)
+                    && self.is_at(&stored, &start, &from.at.name) =>
+            {
+                self.move_twin(op, (from, &stored), &seen, (&site, to))
             }
             _ => {
                 let mut moved = stored.clone();
@@ -307,7 +319,7 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Seen,
         other: &Stored,
         seen: &Version,
-        base: Base,
+        at: (&Name, Base),
     ) -> Result<Verdict, Stop> {
         op.caller.require(Access::Editor, self.project(&other.entry))?;
         if seen.expired.is_some() {
@@ -323,7 +335,7 @@ impl<T: TablesMut> Step<'_, T> {
             Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
         let earlier = self.tables.version_made_by(other, item.op);
         let item = Version { kind: earlier.map_or(item.kind, |it| shown_again(it).kind), ..item };
-        let verdict = self.put_over(op, other, base, item, None);
+        let verdict = self.put_over(op, other, at, item, None);
         self.clear_unchecked(op, from);
         Ok(verdict)
     }

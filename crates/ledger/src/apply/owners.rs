@@ -8,7 +8,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::copies::originals;
 use super::{Op, Step};
@@ -16,8 +17,8 @@ use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Author, Base, Change, Content, Entry, Member, Name, NoticeKind, OpId, Ownership, PartOfWork,
-    Person, Proof, Purpose, Rules, Submission, TablesMut, Time, Version, keys,
+    Author, Base, Change, Content, Entry, FileId, Member, Name, NoticeKind, OpId, Ownership,
+    PartOfWork, Person, Proof, Purpose, Rules, Submission, TablesMut, Time, Version, keys,
 };
 
 /// Two users of a machine are enough, as whoever replaces their work differs from one of them.
@@ -29,7 +30,7 @@ const MAX_PUT_BACK_SEARCH: usize = 256;
 const FOLDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 /// The row of one version.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct Owners {
     /// Its authors, and the owners of whatever they kept in it without loading that.
     people: Vec<Person>,
@@ -38,8 +39,31 @@ struct Owners {
     /// It was made at a backup's name, with content that the original had already had.
     is_made_as_copy: bool,
     /// It was moved to a name such as `take2`, by no step of a save.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     is_numbered_by_hand: bool,
+    /// The file in which it is current beside earlier twins, and those: see `duplicates`.
+    #[serde(default)]
+    twins: Option<(FileId, Vec<OpId>)>,
+}
+
+/// Rows are encoded by position, so only their last fields can be left out.
+impl Serialize for Owners {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_twins = self.twins.is_some();
+        let has_number = self.is_numbered_by_hand || has_twins;
+        let count = 3 + usize::from(has_number) + usize::from(has_twins);
+        let mut row = serializer.serialize_struct("Owners", count)?;
+        row.serialize_field("people", &self.people)?;
+        row.serialize_field("is_deleted_untold", &self.is_deleted_untold)?;
+        row.serialize_field("is_made_as_copy", &self.is_made_as_copy)?;
+        if has_number {
+            row.serialize_field("is_numbered_by_hand", &self.is_numbered_by_hand)?;
+        }
+        if has_twins {
+            row.serialize_field("twins", &self.twins)?;
+        }
+        row.end()
+    }
 }
 
 impl Owners {
@@ -104,6 +128,7 @@ pub(super) struct Traffic {
     loaded: Vec<OpId>,
     second_hand: Vec<OpId>,
     refills_own_move: bool,
+    precedes_verdict: bool,
 }
 
 impl Traffic {
@@ -112,6 +137,7 @@ impl Traffic {
             loaded: proof.loaded.clone(),
             second_hand: proof.second_hand.clone(),
             refills_own_move: proof.refills_own_move,
+            precedes_verdict: proof.precedes_verdict,
             ..Self::default()
         }
     }
@@ -125,6 +151,30 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn is_second_hand(&self, version: OpId) -> bool {
         self.traffic.as_ref().is_some_and(|it| it.second_hand.contains(&version))
+    }
+
+    pub(super) fn precedes_verdict(&self) -> bool {
+        self.traffic.as_ref().is_some_and(|it| it.precedes_verdict)
+    }
+
+    /// The earlier twins of the file's current version.
+    pub(super) fn twins_of(&self, file: &Entry) -> Vec<OpId> {
+        let twins = self.tables.row::<Owners>(&keys::owners(file.made_by)).and_then(|it| it.twins);
+        twins.filter(|it| it.0 == file.id).map_or(Vec::new(), |it| it.1)
+    }
+
+    pub(super) fn take_twins(&mut self, file: &Entry) -> Vec<OpId> {
+        let twins = self.twins_of(file);
+        if !twins.is_empty() {
+            self.edit_owners(file.made_by, |it| it.twins = None);
+        }
+        twins
+    }
+
+    pub(super) fn set_twins(&mut self, file: &Entry, twins: Vec<OpId>) {
+        if !twins.is_empty() {
+            self.edit_owners(file.made_by, |it| it.twins = Some((file.id, twins)));
+        }
     }
 
     /// `new` is about to be stored.

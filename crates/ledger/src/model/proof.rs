@@ -81,9 +81,16 @@ pub struct Proof {
     /// no version but its base.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub holds_lock: bool,
-    /// Its base was read under a lock or a lock file, so it is a turn that no content can disprove.
+    /// Its base was read under a lock or a lock file, or a person has ordered it. So no content can
+    /// show it to be outdated.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_read_under_lock: bool,
+    pub is_deliberate: bool,
+    /// It was made before its workstation knew what had become of the version that it goes on from.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub precedes_verdict: bool,
+    /// It is an edit that may not follow a rename, only because its name looks like a temporary one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_edit_at_temporary_name: bool,
 }
 
 impl Proof {

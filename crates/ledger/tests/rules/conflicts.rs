@@ -122,17 +122,28 @@ fn c14_files_conflict_and_folders_merge_and_later_work_follows() {
     assert_eq!(studio.names(A, folder.id), ["f", "g"]);
 }
 
+fn create_again(
+    studio: &mut Studio,
+    by: rushes_format::MachineId,
+    put: Put,
+    may_be_duplicate: bool,
+) -> Entry {
+    let sent = Submission { may_be_duplicate, ..studio.submission(put) };
+    let file = studio.resend(by, &sent).unwrap().file().unwrap();
+    studio.file(file).entry
+}
+
 #[test]
-fn c14_only_identical_read_only_files_are_created_twice_without_a_conflict() {
-    for (mode, second, conflicts) in [(0o444, 1, false), (0o444, 2, true), (0o644, 1, true)] {
+fn c14_only_identical_files_that_are_no_locks_are_created_twice_without_a_conflict() {
+    for (is_lock, second, conflicts) in [(false, 1, false), (false, 2, true), (true, 1, true)] {
         let mut studio = Studio::new();
         let [first, second] = [1, second].map(|content| {
             let mut creation = studio.creation(studio.project, "f", content);
-            creation.attributes.mode = mode;
+            creation.attributes.mode = 0o444;
             creation
         });
         studio.commit(A, first);
-        let file = if conflicts { studio.conflict(B, second) } else { studio.commit(B, second) };
+        let file = create_again(&mut studio, B, second, !is_lock);
         assert_eq!((file.is_conflicted(), file.content), (conflicts, bytes(1)));
     }
 }
@@ -144,7 +155,7 @@ fn c14_twins_keep_both_sets_of_attributes_and_later_edits_of_both_conflict() {
         let mut creation = studio.creation(studio.project, "f", 1);
         creation.attributes.mode = 0o444;
         creation.attributes.xattrs.insert(ByteBuf::from("user.note"), ByteBuf::from(note));
-        let entry = studio.commit(machine, creation.clone());
+        let entry = create_again(&mut studio, machine, creation.clone(), true);
         Put { base: Base::Edited(entry.made_by), ..creation }
     });
     let question = Query::History { file: first.new_file, from: Cursor::default() };

@@ -174,6 +174,14 @@ impl Volume {
         };
         let reading =
             readable.and_then(|it| locked.drive.judge().open_to_read(locked.now, caller, it));
+        // The file has left its name, or its folder has been forgotten, since it was looked up.
+        let reading = reading.or_else(|| match (shows, &stat) {
+            (Shows::Version(version), None) => {
+                let at = locked.inodes.get(number).ok()?.known_at()?;
+                locked.drive.judge().open_departed(locked.now, caller, (node, version), at)
+            }
+            _ => None,
+        });
         // Here the kernel would map the backing unseen, so it is led to another inode. Samba never maps.
         if is_backed
             && matches!(reading, Some((Watch::Exact, _)))

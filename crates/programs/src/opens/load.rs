@@ -16,7 +16,7 @@ use crate::{BytesRead, Caller, HandleId, Judge, Now, Reading, Watch};
 const READ_AHEAD_BYTES: u64 = 512 << 10;
 
 /// What precedes a resource fork in its AppleDouble file.
-const FORK_HEADER_BYTES: u64 = 82;
+pub const FORK_HEADER_BYTES: u64 = 82;
 
 #[derive(Default)]
 pub struct Load {

@@ -7,5 +7,5 @@ mod ranges;
 mod remains;
 
 pub use closing::{Closing, Inspector, Opens, looks_cut_short};
-pub use load::{Evidence, Load, Meter};
+pub use load::{Evidence, FORK_HEADER_BYTES, Load, Meter};
 pub use remains::{LostUnread, Overwrite, Remains};

@@ -54,6 +54,11 @@ impl Judge {
         self.bases.steps.observe(now);
         self.note_if_lock_file(caller, place);
         self.follow_leads_to_user(now, caller, place);
+        if target
+            .is_some_and(|it| self.entry(it.file).is_some_and(|entry| entry.made_by == it.version))
+        {
+            self.note_if_link_leaves(&place.spot());
+        }
         let basis = self.recalled_basis(now, caller, place, target);
         if let Some(own) = self.basis_of_publisher(caller, place, target) {
             return Basis { purpose: basis.purpose, ..own };
@@ -469,6 +474,7 @@ impl Judge {
             return;
         };
         self.bases.steps.observe(now);
+        self.note_if_link_leaves(&left.place.spot());
         let is_colleagues = self.is_colleagues_work(&left.place.spot(), left.file, version);
         let family = family(caller);
         let is_link =

@@ -2,7 +2,7 @@
 //! it: reading half of the new version, or as much as was read of the old.
 
 use rushes_format::codec;
-use rushes_ledger::{Base, Name, OpId, Purpose, Spot};
+use rushes_ledger::{Base, Name, OpId, Place, Purpose, Spot};
 
 use super::bases::{Target, family};
 use super::proof::Fate;
@@ -29,6 +29,29 @@ impl Judge {
                 self.opened_by(now, caller, self.reading(node, version)?)
             }
             Readable::Draft(draft) => self.reading_of_draft(draft)?,
+        };
+        Some((self.watch(now, caller, &reading), reading))
+    }
+
+    /// As [`Self::open_to_read`], for a version that no longer shows at the name which led to it. Its
+    /// program will still save there.
+    pub fn open_departed(
+        &self,
+        now: Now,
+        caller: &Caller,
+        (node, version): (NodeId, OpId),
+        (folder, name): (NodeId, Name),
+    ) -> Option<(Watch, Reading)> {
+        let is_shared = !node.is_in_office() && !self.settings().was_local(&name);
+        let place = Place { folder: self.file_of(folder).filter(|_| is_shared)?, name };
+        let reading = Reading {
+            node,
+            place,
+            version,
+            is_colleagues: true,
+            is_rewritten: false,
+            is_reopened: false,
+            is_bare: false,
         };
         Some((self.watch(now, caller, &reading), reading))
     }

@@ -6,6 +6,7 @@ pub mod emptiers;
 pub mod fresh_starts;
 pub mod guard;
 pub mod inheriting;
+mod leads;
 pub mod links;
 pub mod loading;
 pub mod lock_files;

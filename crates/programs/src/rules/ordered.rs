@@ -26,8 +26,14 @@ impl Judge {
         self.carry_bases(now, user, left, arrived, false);
     }
 
-    /// `file` is being renamed to `place`, and nothing can stop that any more. Returns the order's base.
-    pub fn follow_order(&mut self, caller: &Caller, file: FileId, place: &Place) -> Option<OpId> {
+    /// `file` is being renamed to `place`, and nothing can stop that any more. Returns the order's base,
+    /// if there is an order.
+    pub fn follow_order(
+        &mut self,
+        caller: &Caller,
+        file: FileId,
+        place: &Place,
+    ) -> Option<Option<OpId>> {
         let order = self.ordered_copies.iter().position(|it| it.0 == file)?;
         let (_, base) = self.ordered_copies.remove(order)?;
         self.bases.update(&place.spot(), &[], |memory| {
@@ -35,6 +41,6 @@ impl Judge {
             memory.misses.retain(|(user, _)| *user != caller.uid);
             memory.catch_up(Owner::User(caller.uid));
         });
-        base
+        Some(base)
     }
 }

@@ -13,6 +13,9 @@ use crate::state::loads::{Load, Share};
 use crate::state::party::Party;
 use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, LostUnread, Now, Reach, Reading};
 
+/// Only saves that are under way need one.
+const MAX_OVERTAKEN: usize = 256;
+
 /// What becomes of a version.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
@@ -93,6 +96,17 @@ impl Judge {
             let bytes = draft.live.lost_unread.bytes.saturating_add(lost.bytes);
             draft.live.lost_unread = LostUnread { bytes, ..lost };
         }
+    }
+
+    /// The hub has made the new file `version` part of another, and programs here have moved on from it
+    /// without seeing that. Forgetting this can only turn a conflict into a notice.
+    pub fn note_overtaken(&mut self, version: OpId) {
+        self.loads.overtaken.truncate(MAX_OVERTAKEN - 1);
+        self.loads.overtaken.push_front(version);
+    }
+
+    pub fn was_overtaken(&self, version: OpId) -> bool {
+        self.loads.overtaken.contains(&version)
     }
 
     /// However little, by any of those users.
@@ -234,7 +248,7 @@ impl Judge {
         self.prove_turn(now, &mut proof, &[by], to, basis.base.version());
         // It had that lock file all along, or is a person's answer to a conflict.
         let is_turn = self.settings().is_lock(&left.at.name) || is_merged_copy(&left.at.name);
-        proof.has_read_under_lock |= is_turn
+        proof.is_deliberate |= is_turn
             && basis.base.version().is_some_and(|it| self.own_loads(by, it).next().is_some());
         for &version in unsent.iter().rev() {
             self.queued_proof(version).inspect(|it| supersede(&mut proof, version, it));
@@ -290,7 +304,7 @@ fn supersede(proof: &mut Proof, version: OpId, earlier: &Proof) {
     }
     proof.uids = distinct(proof.uids.iter().chain(&earlier.uids).copied());
     proof.holds_lock |= earlier.holds_lock;
-    proof.has_read_under_lock |= earlier.has_read_under_lock;
+    proof.is_deliberate |= earlier.is_deliberate;
     proof.clients = distinct(proof.clients.iter().chain(&earlier.clients).copied());
     if proof.keeps == Some(version) {
         (proof.keeps, proof.is_blind) = (earlier.keeps, proof.is_blind || earlier.is_blind);

@@ -74,7 +74,7 @@ impl Judge {
         for by in makers {
             let (family, has_lock) = (family(by), self.has_lock_for(by, place));
             let mut reads = self.loads.of(base, by.uid).filter(|it| it.is_under_lock);
-            proof.has_read_under_lock |=
+            proof.is_deliberate |=
                 reads.any(|it| has_lock || it.process.is_some_and(|it| family.contains(&it)));
             let own = memory.of(Owner::Process(by.process), now);
             proof.holds_lock |= has_lock && own.is_none_or(|it| it.held() == Extent::NOTHING);

@@ -270,10 +270,11 @@ fn import_fails_while_one_of_two_spellings_is_missing() {
 fn import_tells_the_author_of_what_it_overwrites_and_reports_a_conflict() {
     let (studio, a, b) = Studio::pair();
     let source = outside(&studio, "nas/cut", "nas").replace("/cut", "");
+    let days = std::cell::Cell::new(0);
     let edit = || {
         b.sync();
         b.text("p/cut");
-        b.write("p/cut", "a day of editing");
+        b.write("p/cut", format!("day {} of editing", days.replace(days.get() + 1)));
         sync(&b, &a);
     };
     a.rushes(&["import", &source, "p"]);

@@ -10,6 +10,7 @@ pub mod one_order;
 pub mod owners;
 pub mod recordings;
 pub mod salvage;
+pub mod twins;
 pub mod two_losses;
 pub mod whole_reads;
 

@@ -39,8 +39,12 @@ impl Faults {
     pub fn draw(dice: &Executor, scenario: Scenario) -> Self {
         let is_crowded = scenario == Scenario::Crowded;
         // Their checkers go by one history.
-        let rewinds =
-            if matches!(scenario, Scenario::Calls | Scenario::Recording) { 0.0 } else { 0.2 };
+        let rewinds = if matches!(scenario, Scenario::Calls | Scenario::Recording | Scenario::Twins)
+        {
+            0.0
+        } else {
+            0.2
+        };
         let sometimes = |share, most: f64| match dice.chance(share) {
             true => most * dice.between(1..11) as f64 / 10.0,
             false => 0.0,

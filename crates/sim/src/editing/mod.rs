@@ -18,6 +18,7 @@ mod recording;
 mod renderer;
 mod saving;
 mod solo;
+mod twins;
 mod witness;
 mod workstation;
 
@@ -37,6 +38,7 @@ use self::workstation::Machine;
 use crate::checkers::guard::Guard;
 use crate::checkers::owners::Owners;
 use crate::checkers::recordings::Recordings;
+use crate::checkers::twins::Twins;
 use crate::checkers::whole_reads::Gap;
 use crate::checkers::{never_dropped, one_order, whole_reads};
 use crate::executor::{Executor, Life, trace};
@@ -59,6 +61,7 @@ pub struct World {
     owners: RefCell<Owners>,
     gaps: RefCell<Vec<Gap>>,
     recordings: RefCell<Recordings>,
+    twins: RefCell<Twins>,
     last_number: Cell<u32>,
     /// For tasks that belong to no workstation.
     life: Life,
@@ -102,6 +105,7 @@ pub fn run(trial: Trial) -> Report {
         owners: RefCell::default(),
         gaps: RefCell::default(),
         recordings: RefCell::default(),
+        twins: RefCell::default(),
         last_number: Cell::new(0),
         life: Life::default(),
     });
@@ -143,6 +147,8 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     }
     if world.scenario == Scenario::Calls {
         return;
+    } else if world.scenario == Scenario::Twins {
+        return world.check(Promise::OneOrder, world.twins.borrow().check(&files));
     } else if world.scenario == Scenario::Recording {
         world.check(Promise::NeverDropped, world.recordings.borrow().check_kept(&files));
         return world.check(Promise::Progress, world.recordings.borrow().check_finished(&files));

@@ -102,6 +102,8 @@ impl Machine {
         run.spawn(Run::stay_connected);
         if world.scenario == Scenario::Calls {
             return run.launch(calls::work);
+        } else if world.scenario == Scenario::Twins {
+            return run.launch(super::twins::work);
         } else if world.scenario == Scenario::Recording {
             run.launch(recording::record);
             run.launch(recording::meddle);
@@ -317,8 +319,10 @@ impl Run {
                 self.answers.borrow_mut().insert(request, outcome);
             }
             Task::Invalidate(Invalidation::Name { folder, name })
-                if !matches!(self.world.scenario, Scenario::Calls | Scenario::Recording)
-                    && self.world.fault(0.3) =>
+                if !matches!(
+                    self.world.scenario,
+                    Scenario::Calls | Scenario::Recording | Scenario::Twins
+                ) && self.world.fault(0.3) =>
             {
                 self.spawn(|run| previewer::look_at(run, folder, name));
             }
