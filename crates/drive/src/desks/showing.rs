@@ -6,6 +6,7 @@ use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{self as ledger, DrivePath, FileId, Name, NameKey, Spot};
 use rushes_programs::{Shown, spot_of};
 
+use crate::state::mirror::Freshness;
 use crate::state::queue::Turn;
 use crate::state::start_of;
 use crate::{
@@ -109,9 +110,39 @@ impl Drive {
         let shown = self.shown_before(spot, end).filter(|it| !it.is_local)?;
         let is_allowed = match spot.folder {
             FileId::ROOT => shown.is_folder() && self.may_show(asker, shown.file),
+            _ if self.has_work_for_another_project(spot) => false,
             _ => !self.settings.is_temporary(&shown.place.name) || self.mirror.at(spot).is_some(),
         };
-        is_allowed.then_some(shown)
+        (is_allowed && (!shown.is_folder() || self.is_open_on_hub(asker, shown.file)))
+            .then_some(shown)
+    }
+
+    /// Whether a change is queued there that was made before a colleague moved its folder here.
+    fn has_work_for_another_project(&self, spot: &Spot) -> bool {
+        self.queue.index.names.all(spot).any(|turn| {
+            let op = &self.queue.ops[&turn];
+            let project = self.highest_folder(spot.folder).filter(|_| !op.is_local());
+            project.is_some_and(|it| !op.ancestors.contains(&it))
+        })
+    }
+
+    /// A folder may show here at another path than the hub's, and still follow what is saved there.
+    fn is_open_on_hub(&self, asker: MachineId, folder: FileId) -> bool {
+        if self.queue.index.placements.last(&folder).is_none() {
+            return !self.mirror.kept.all.contains_key(&folder);
+        }
+        if self.queue.making(folder).is_some() && self.mirror.entry(folder).is_none() {
+            return true;
+        }
+        let way = std::iter::successors(Some(folder), |it| Some(self.mirror.entry(*it)?.parent));
+        let way = Vec::from_iter(way.take(MAX_FOLDER_DEPTH + 2));
+        let [.., project, FileId::ROOT] = way[..] else { return false };
+        // Online, a stale listing may hide a move, and the folder's own would be fetched afresh.
+        let is_stale = |it: &FileId| {
+            self.mirror.listings.get(it).is_none_or(|it| it.freshness == Freshness::Stale)
+        };
+        let is_doubted = (self.online || !is_stale(&folder)) && way[1..].iter().any(is_stale);
+        !is_doubted && self.may_show(asker, project)
     }
 
     fn entry_of(&self, now: Now, shown: Shown) -> Option<DeskEntry> {
@@ -132,8 +163,7 @@ impl Drive {
     }
 
     fn next_saved_key(&self, after: &Spot) -> Option<NameKey> {
-        let kept = crate::state::next_key(&self.mirror.kept.by_spot, after);
-        let keys = [self.mirror.next_key(after), self.queue.index.names.next_key(after), kept];
+        let keys = [self.mirror.next_key(after), self.queue.index.names.next_key(after)];
         keys.into_iter().flatten().min().cloned()
     }
 }

@@ -227,3 +227,36 @@ fn y32_a_file_is_there_between_the_steps_of_its_save() {
     desks.ann.sync();
     assert_eq!(desks.names("p").unwrap(), ["f1"]);
 }
+
+#[test]
+fn y7_a_folder_shows_only_to_those_who_may_read_the_project_in_which_the_hub_has_it() {
+    for case in ["is kept", "has a queued rename", "is moving out"] {
+        let mut it = Desks::new();
+        let (from, to) = match case {
+            "is moving out" => ("secret/cut", "p/cut"),
+            _ => ("p/cut", "secret/deep/cut"),
+        };
+        let mut cy = third(&it.hub);
+        ["secret/deep", from].iter().for_each(|folder| _ = cy.mkdir(folder).unwrap());
+        it.ann.connect();
+        sync(&mut cy, &mut it.ann);
+        it.ann.stall_uploads_from = 1;
+        it.ann.write(&process(), &format!("{from}/log"), "a long upload");
+        let shown = match case {
+            "is moving out" => it.ann.rename(&process(), from, to).map(|()| to).unwrap(),
+            "is kept" => from,
+            _ => it.ann.rename(&process(), from, "p/final").map(|()| "p/final").unwrap(),
+        };
+        if case != "is moving out" {
+            assert!(it.stat(shown).is_ok(), "{case}");
+            cy.rename(&process(), from, to).unwrap();
+            cy.sync();
+            let (folder, file) = (it.hub.entry("p").id, it.hub.entry(to).id);
+            let news = rushes_ledger::News::File(rushes_ledger::Update::Absent { folder, file });
+            it.ann.drive.handle_news(it.ann.now(), it.hub.position(), [news]);
+        }
+        it.hub.pass(A_MOMENT);
+        assert_eq!(it.names("p").unwrap(), ["f"], "{case}");
+        assert_eq!(it.stat(shown).err(), Some(Errno::NotFound), "{case}");
+    }
+}

@@ -17,6 +17,7 @@ mod guard;
 mod kept_folders;
 mod late_names;
 mod late_saves;
+mod leaks;
 mod leftovers;
 mod links;
 mod listing_ahead;

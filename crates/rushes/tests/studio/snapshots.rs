@@ -171,7 +171,7 @@ fn a40_a_moved_snapshot_does_not_show_what_stayed_in_a_closed_project() {
     it.a.shell("cd closed; mv reel/deals reel/memo .; rm reel/old; mv reel ../film/");
     sync(&it.a, vendor);
     let folder = ".rushes-snapshots/film/lock";
-    assert_eq!(names_in(vendor.path(folder)), ["old", "plate"]);
+    assert_eq!(names_in(vendor.path(folder)), ["plate"]);
     assert_eq!(names_in(it.a.path(folder)), ["deals", "memo", "old", "plate"]);
 }
 

@@ -173,7 +173,7 @@ fn y8_y9_a_departed_node_is_revoked_only_by_its_id_and_no_node_signs_in() {
 
     visit.sign_in_from("hub-1");
     visit.open("/machines/departed", "node");
-    visit.click_in_row("node", "Revoke…");
+    visit.click("Revoke…");
     visit.wait_for_text("token still works");
     visit.click("Revoke node");
     visit.wait_for_text("Revoked on");

@@ -81,6 +81,7 @@ pub(in crate::colleagues) async fn answer(
         return;
     }
     let answering = async {
+        super::vetting::vet(&parts, caller).await?;
         match request {
             Request::List(question) => {
                 let answer = list(&parts, caller, &question).await?;

@@ -5,6 +5,7 @@
 
 mod lending;
 mod reading;
+mod vetting;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub(super) struct Desks {
     /// Each with its last use.
     open: Mutex<HashMap<MachineId, (Connection<DeskProtocol>, Instant)>>,
     loans: lending::Loans,
+    vetting: vetting::Vetting,
     /// One for each part that has been fetched ahead of a program.
     room_ahead: Arc<Semaphore>,
 }
@@ -70,7 +72,8 @@ pub(super) struct Desks {
 impl Default for Desks {
     fn default() -> Self {
         let room_ahead = Semaphore::new(reading::MAX_PARTS_AHEAD_IN_ALL).into();
-        Self { open: Mutex::default(), loans: lending::Loans::default(), room_ahead }
+        let (open, loans, vetting) = Default::default();
+        Self { open, loans, vetting, room_ahead }
     }
 }
 
