@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rushes_artist_cli::count_unsent_saves;
 use rushes_format::Role;
-use rushes_hub_api::join::{JoinError, Settings, join};
+use rushes_hub_api::join::{JoinError, Settings, join, join_for};
 use rushes_hub_api::{Enrolment, InvitationSecret, Token, default_port};
 use rushes_ledger::{Action, Invitation, Member, Time};
 use rushes_terminal::{DataFolder, print_json, say};
@@ -238,9 +238,18 @@ impl Join {
         let name = self.name.map_or_else(|| default_name(token.role), Ok)?;
 
         let failure = format!("{name} cannot join");
-        let joined = join(&token, Settings { folder, name, listen, advertise }).await;
-        if let Err(error @ JoinError::OtherUser { folder, user }) = &joined {
-            bail!("{failure}: {error}. {}", advice_on_folder_of(user, count_unsent_saves(folder)));
+        let settings = Settings { folder, name, listen, advertise };
+        let mut joined = join(&token, settings.clone()).await;
+        let mut unsent = Ok(0);
+        if let Err(JoinError::OtherUser { folder, .. }) = &joined {
+            let found = count_unsent_saves(folder);
+            if let Ok((_, author @ Some(_))) = &found {
+                joined = join_for(author.clone(), &token, settings).await;
+            }
+            unsent = found.map(|(count, _)| count);
+        }
+        if let Err(error @ JoinError::OtherUser { user, .. }) = &joined {
+            bail!("{failure}: {error}. {}", advice_on_folder_of(user, unsent));
         }
         let enrolment = joined.context(failure)?;
         // It may have a later release than its studio. A folder that has been used keeps its own.

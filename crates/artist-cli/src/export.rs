@@ -34,7 +34,7 @@ pub struct ExportQueue {
 }
 
 /// How many saves only this data folder has.
-pub fn count_unsent_saves(data: &Path) -> Result<usize> {
+pub fn count_unsent_saves(data: &Path) -> Result<(usize, Option<String>)> {
     let settings = Settings::default().or_file_in(data)?;
     rushes_workstation::count_unsent_saves(&Enrolment::load(data)?, settings.drive)
 }

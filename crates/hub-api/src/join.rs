@@ -92,6 +92,7 @@ pub struct Admission {
 }
 
 /// What the joining machine chooses for itself.
+#[derive(Clone)]
 pub struct Settings {
     pub folder: PathBuf,
     pub name: String,
@@ -115,10 +116,19 @@ pub enum JoinError {
 
 /// Enrols this machine and saves the result in its data folder.
 pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinError> {
+    join_for(None, token, settings).await
+}
+
+/// `author` is the user whose saves the folder has, if an earlier release has given it to another.
+pub async fn join_for(
+    author: Option<String>,
+    token: &Token,
+    settings: Settings,
+) -> Result<Enrolment, JoinError> {
     let last = Enrolment::load_as(token.role, Some(&settings.folder)).ok();
     let (folder, user) =
-        (settings.folder.clone(), last.as_ref().and_then(|it| it.member.user.clone()));
-    match (enrol(token, settings, last).await, user) {
+        (settings.folder.clone(), author.or_else(|| last.as_ref()?.member.user.clone()));
+    match (enrol(token, settings, last, user.clone()).await, user) {
         (Err(JoinError::Hub(HubError::Refused(Refusal::Forbidden))), Some(user)) => {
             Err(JoinError::OtherUser { folder, user })
         }
@@ -130,9 +140,9 @@ async fn enrol(
     token: &Token,
     settings: Settings,
     last: Option<Enrolment>,
+    user: Option<String>,
 ) -> Result<Enrolment, JoinError> {
     let Settings { folder, name, listen, advertise } = settings;
-    let user = last.as_ref().and_then(|it| it.member.user.clone());
     match last {
         Some(enrolment) => match rejoin(token, enrolment).await {
             // It has expired, or was replaced or revoked. It keeps its folder, under a new id.

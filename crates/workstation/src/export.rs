@@ -70,16 +70,21 @@ pub async fn export_queue(
 }
 
 /// How many saves only this stopped workstation has.
-pub fn count_unsent_saves(enrolment: &Enrolment, settings: Settings) -> anyhow::Result<usize> {
+/// Also returns their author, if the folder has since joined for someone else.
+pub fn count_unsent_saves(
+    enrolment: &Enrolment,
+    settings: Settings,
+) -> anyhow::Result<(usize, Option<String>)> {
     let scratch = tempfile::tempdir_in(&enrolment.folder)?;
     let copy = prepare(&enrolment.folder, scratch.path())?;
     let data = copy.as_ref().map_or(&*enrolment.folder, |(_, copy)| copy.path());
     let (_data_lock, local, ..) = recover(enrolment, data, settings, (&[], &Default::default()))?;
     let count =
         local.peek(|drive| drive.committed_saves(false).chain(drive.unsent_saves()).count());
+    let author = crate::revoked::other_user(&local, enrolment);
     local.close();
     ensure!(!data.join(set_aside::FOLDER).exists(), set_aside::EXPLANATION);
-    Ok(count)
+    Ok((count, author))
 }
 
 /// Makes `folder`, with a passing copy of the queue in it if that is an earlier release's.

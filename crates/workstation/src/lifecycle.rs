@@ -70,6 +70,16 @@ impl Workstation {
         let settings = rushes_drive::Settings { closes_wait, is_ephemeral, ..config.drive.clone() };
         let (data_lock, local, tasks, archive) =
             recover(enrolment, &data, settings, (&config.carried, &config.handover))?;
+        if let Some(owner) = crate::revoked::other_user(&local, enrolment) {
+            local.close();
+            anyhow::bail!(
+                "{} holds {owner}'s saves, and has since joined for another user. Revoke {}, join \
+                 again with `rushes invite --user {owner}`, mount it and run `rushes sync`. For anyone \
+                 else, name a new folder with --data",
+                data.display(),
+                enrolment.member.name
+            );
+        }
 
         let secret =
             enrolment.secrets.studio.clone().context("the enrolment has no studio secret")?;

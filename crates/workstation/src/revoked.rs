@@ -27,6 +27,10 @@ pub(crate) async fn start(parts: &Arc<Parts>, enrolment: &Enrolment) {
     }
 }
 
+pub(crate) fn other_user(local: &Local, enrolment: &Enrolment) -> Option<String> {
+    local.peek(|drive| drive.other_user(enrolment.member.user.as_ref()?))
+}
+
 pub(crate) fn note_user(local: &Local, enrolment: &Enrolment) {
     if let Some(user) = &enrolment.member.user {
         local.with_drive(|drive, now| drive.handle_user(now, user));

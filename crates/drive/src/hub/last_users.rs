@@ -1,7 +1,7 @@
 //! A data folder that holds another user's work. `join` refuses to make one, but earlier releases did.
 //!
-//! That work stays, both queued and remembered, and is sent as far as the hub allows. Its projects are
-//! withheld until the hub says that the new user may read them.
+//! That work stays, both queued and remembered, and the folder does not mount for anyone else. In an
+//! export its projects are withheld.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +13,22 @@ use crate::state::start_of;
 use crate::{Drive, NodeId, Now, Stat};
 
 impl Drive {
+    /// Another user than `user` whose work is here, and would be sent as theirs.
+    pub fn other_user(&self, user: &str) -> Option<String> {
+        // Release 1 mounted such a folder, which may have both users' work by now.
+        if self.withheld.values().any(|it| is_same_label(it, user)) {
+            return None;
+        }
+        let mut changes = self.queue.ops.values().filter(|it| !it.is_request()).peekable();
+        let has_work = changes.peek().is_some()
+            || !self.drafts.all.is_empty()
+            || self.salvage.saves.all().next().is_some();
+        let last = self.standing.rights.as_ref().map(|it| &it.name);
+        let last = last.filter(|it| has_work && !is_same_label(it, user));
+        let withheld = |op: &Op| self.withheld.get(&self.project_of_save(op, op.put()?.at.folder));
+        last.or_else(|| changes.find_map(|it| withheld(it))).cloned()
+    }
+
     /// Call it before anything is shown or exported.
     pub fn handle_user(&mut self, now: Now, user: &str) {
         let last = self.standing.rights.as_ref().map(|it| it.name.clone());

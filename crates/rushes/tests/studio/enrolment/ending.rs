@@ -221,50 +221,30 @@ pub(super) fn disown(workstation: &Workstation) {
 }
 
 #[test]
-fn a38_the_last_users_saves_wait_unseen_for_someone_who_may_read_them() {
-    for last_user_returns in [true, false] {
-        let (studio, desk, laptop) = laptop_with_unsent_work();
-        desk.write("open/brief", "for all");
-        desk.sync();
-        studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
-        studio.heal(&[&laptop.name]).unwrap();
-        disown(&laptop);
-        stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
-        studio.administer(&["admin", "grant", "temp", "open", "editor"]).unwrap();
-        let export = |name: &str| {
-            let folder = studio.scratch().join(name);
-            let mut command = rushes(&["export-queue", "--committed", "--data"]);
-            fail(command.args([&laptop.data, &folder]));
-            names_in(folder)
-        };
-        assert!(export("before").is_empty());
-        studio.cut(&[&laptop.name]).unwrap();
-        studio.start(&[&laptop.name]).unwrap();
-        assert!(fs::read(laptop.path("film/notes")).is_err());
-        studio.go_online(&laptop);
-        wait_until("it has its rights", || fs::write(laptop.path("open/own"), "mine").is_ok());
-        laptop.rushes(&["sync", "open"]);
-        assert!(fs::read(laptop.path("film/notes")).is_err());
-        assert_eq!(names_in(laptop.path("")), ["open"]);
-        studio.stop(&[&laptop.name]).unwrap();
-        assert_eq!(export("after"), ["open"]);
+fn a38_a_folder_with_the_last_users_saves_mounts_only_once_it_has_joined_for_them_again() {
+    let (studio, desk, laptop) = laptop_with_unsent_work();
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    studio.heal(&[&laptop.name]).unwrap();
+    disown(&laptop);
+    stop_and_rejoin(&studio, &laptop, &invite(&studio, &["--user", "temp"]));
+    studio.administer(&["admin", "grant", "temp", "film", "editor"]).unwrap();
+    let refuse = || {
+        let told =
+            fail(rushes(&["mount", "--cache=64MiB", "--data"]).args([&laptop.data, &laptop.mount]));
+        assert!(told.contains(&format!("invite --user {}", laptop.user)), "{told}");
+        assert!(!told.contains("film"), "{told}");
+    };
+    refuse();
+    let exported = studio.scratch().join("exported");
+    fail(rushes(&["export-queue", "--committed", "--data"]).args([&laptop.data, &exported]));
+    assert!(names_in(exported).is_empty());
+    refuse();
+    desk.sync();
+    assert!(!desk.path("film/notes").exists());
 
-        if last_user_returns {
-            studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
-            let token = invite(&studio, &["--user", &laptop.user]);
-            disown(&laptop);
-            assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
-        } else {
-            studio.start(&[&laptop.name]).unwrap();
-            assert_eq!(names_in(laptop.path("")), ["open"]);
-            studio.administer(&["admin", "grant", "temp", "film", "editor"]).unwrap();
-            laptop.wait_for_status("queued", 0);
-            assert_eq!(names_in(laptop.path("")), ["film", "open"]);
-            sync(&laptop, &desk);
-            assert_eq!(desk.text("film/notes"), "made on location");
-            assert!(laptop.read("film/plate") == patched_plate());
-        }
-    }
+    studio.administer(&["admin", "revoke", &laptop.name]).unwrap();
+    let token = invite(&studio, &["--user", &laptop.user]);
+    assert_rejoins_with_its_queue(&studio, &desk, &laptop, &token);
 }
 
 #[test]
