@@ -39,3 +39,17 @@ In both, the owners of the replaced version are told, as the writer had not read
 | Cut short the replacements of the reader's siblings | That misses the same race, and spoils the frames of every renderer that one farm agent has started |
 
 Only the notice was built. A local disk keeps the fragment in both cases, and loses the old content.
+
+## Release 2
+
+**Showed.** An independent test had `tar` and `cat` fail offline on a folder that was never listed, and `cp` fail in `lseek`. Their fragments replaced whole files, untold.
+
+**Fix.** Every EIO from a lookup, `stat`, listing, open, `lseek` or attribute counts as a failed read. The `close` of such a replacement now fails too, where only its `fsync` did.
+
+We also took the option that the table above rejects. If the replacement has been synced already, what the file held is saved again, and the new content becomes the side of a conflict. So colleagues read the last whole save, and nothing confirmed is lost.
+
+**Test.** `failed_reads::e36_*` in the drive's rules, and `collecting::holding::e36_*`. They replace a limit's test and a known bug's.
+
+**Cost.** A program that has emptied a file and keeps syncing it gets a conflict if it meets any EIO on the drive. The replaced save's bytes stay staged until that file is closed.
+
+**Left.** The pipe.

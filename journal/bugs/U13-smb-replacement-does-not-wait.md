@@ -1,4 +1,4 @@
-# U13: `--wait-for-hub` does not wait for an SMB replacement in place (open)
+# U13: `--wait-for-hub` does not wait for an SMB replacement in place
 
 **Found by** a review of the manual's limits.
 
@@ -11,3 +11,14 @@
 **Not a limit.** Plain Samba also answers with one copy, but every colleague can read that at once. So the control does better, and this stays a known issue.
 
 **Test.** `smb::clients::known_bug_u13_*`.
+
+## Release 2: sent first, and put back if need be
+
+A machine that waits for the hub now commits the replacement before the `close` returns. It keeps what the file held until Samba has answered. If Samba does not, that content is saved again, and the new content becomes the side of a conflict.
+[E36](E36-offline-copy-publishes-a-fragment.md) needed the same step.
+
+**Rejected.** Keeping the bytes in history first, and making them the version after the answer, never shows a half. But a gateway that is lost in between leaves a confirmed save as unfinished, and every save would have two entries.
+
+**Test.** `smb::clients::u13_*`. The first replaces the known bug's test.
+
+**Cost.** On such a gateway, the half of a session that was ended in W60's way is the version from its commit until it is put back. A bare emptying still does not wait, since its client may open the file again to fill it.

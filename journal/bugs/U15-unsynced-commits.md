@@ -21,3 +21,22 @@ may itself lack bytes. It would also make a conflict of every crash in mid-trans
 **Cost.** Each such commit is now a version and waits for the disk, as it does with ordinary locking. In `MEMORY` and `OFF` modes a crash in mid-commit is a conflict whose side is half written, as the file on a local disk would be.
 
 **Left.** A crash within a second of an unsynced commit in `WAL` mode loses it, as a power cut does on a local disk.
+
+## Release 2: a start replays the log
+
+**Showed.** An independent test lost 12 to 15 of 30 committed rows in a crash of the mount alone, and nobody was told. A node that was stopped within that second left without them.
+
+**Fix.** A start applies the log's commits to the database's last save (`workstation/src/interrupted_logs.rs`). Two things make that safe.
+
+- The draft's own bytes are never used, since a crash may have torn them. So the database is saved before its log starts again, and is always its last save and its present log.
+- A power cut can leave a log that is older than the save, and its pages would corrupt that. So the draft's row says which commit the save has, and which log is the latest.
+
+A machine that waits for the hub [commits each transaction](../waiting-in-one-place.md) before it returns.
+
+**Rejected.** Saving at every commit would cost a sync each, which is what such a connection has asked to be spared.
+
+**Test.** `databases::unsynced::u15_logged_commits_*`.
+
+**Cost.** A sync each time that a log starts, and with `synchronous=OFF` a version.
+
+**Left.** If the name already shows a colleague's version, the last save's content is not at hand. The commits of that second are then lost, and their author is told.

@@ -11,3 +11,8 @@
 **Test.** `databases::unsynced::s17_*`, which showed the half on every run before the fix.
 
 **Left.** `sync FILE` from another program, in mid-transaction, saves what has been written, as it is asked to.
+
+## Release 2
+
+An independent test showed that rest: 940 new rows beside 1,060 old ones. Such an `fsync` now waits five seconds for the connection's own save, and then gives EBUSY (`databases::unsynced::w113_*`).
+So it can no longer save the commits of a connection that neither syncs nor unlocks, which look like half a transaction.

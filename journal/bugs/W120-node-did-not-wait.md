@@ -31,3 +31,14 @@ A desk keeps such a save back, so that it can be taken back if the program goes 
 
 **Left.** Nothing waits if Linux had already written every page back, as it does when a fork of the program ends, or after half a minute with no store. An older Linux that copies pages to write them back may not wait either; none was tried.
 `munmap` cannot fail, so after 30 seconds of an outage it returns with the save still queued. `msync` covers all of these.
+
+## Release 2: every burst commits
+
+**Showed.** An independent test lost 16 MiB in both of the ways that were left: after a fork, and in an outage.
+
+**Fix.** The mount no longer asks whether the mapping has gone. After the `close`, the last write-back of each burst is held until its save is committed, through any outage or hold, unless the program is killed.
+That look at the process could wait for the write-back itself, for 10 s at a time (K15), and has gone too.
+
+**Test.** The cases `munmap` and `munmap-forked` of `ephemeral::y1_w120_*`.
+
+**Cost.** Each burst is a version, and takes half a second and a commit. So does the exit of a fork that has the mapping.

@@ -30,3 +30,10 @@ If `/proc` does not show them, it refuses too, unless the kernel's size may be o
 **Cost.** One look at `/proc` for each append while the kernel's size is old.
 
 **Left.** In those states a call that `/proc` does not show is still appended. The request is then the very one that a true append sends.
+
+## Release 2
+
+The mount now remembers where the kernel may take a draft to end: its length before a lock moved it on, and the end of each append since. A call that `/proc` does not show is refused at any other offset.
+A second writer alone no longer counts, as both share one inode. `w86_so_it_is_by_aio_*` was a known bug's test, and `w86_so_it_is_where_*` now tries AIO too.
+
+**Left.** At the very offset where the kernel ends the file, the request is that of a true append. The end is not known at all after a failed write, in a file that was growing, or once a shared draft has been emptied, moved on or handed over. Refusing there would fail true appends under Yama.

@@ -16,3 +16,15 @@
 (`w89_a_synchronous_write_that_linux_cuts_short_*`). A buffer that is unreadable only in its middle, or becomes so during the call, still leaves that write and the thread's next ones unsaved until that many bytes have come, or an `fsync` or `close`.
 
 **A limit.** A kill leaves a part of one such call on a local disk too, and each of these versions is a start of the whole (`writers::large_calls::limit_w89_*`).
+
+## Release 2
+
+**Showed.** An independent test used a buffer that was unreadable in its middle. That write and ten later ones returned unsaved, and a crash lost them.
+
+**Fix.** The mount tries every page of the buffer, and checks that each part belongs to a call that is long enough. Another thread can still take the buffer away meanwhile, so each part is also made durable before its answer. After a crash it is a conflict.
+
+**Rejected.** An unsent mark would go out if the program were killed, and so make a part the file again.
+
+**Test.** `writers::large_calls::w89_one_whose_buffer_*`.
+
+**Cost.** A sync for each MiB of a large synchronous write, and a conflict if the mount crashes in the middle of one.

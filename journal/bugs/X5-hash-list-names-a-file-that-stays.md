@@ -12,3 +12,13 @@ and `cp` goes in any order. Failing `sync --archived` would fail it in every fol
 **Test.** `names::x5_*`, which failed before.
 
 **Cost.** `sync --archived` asks for the status once more. It still exits 0, so a script that wipes the card must read `never_sent` in `rushes status --json`.
+
+## Release 2
+
+**Showed.** An independent test wiped a card after `sync --archived` had exited 0, in that way and in another: a colleague had renamed the folder, so the path matched no save.
+
+**Fix.** It fails for a path that does not exist, or that is renamed while it waits. If any file is never sent, it reads the hash lists above and beside that file, and fails if one names it (`artist-cli/src/hash_lists.rs`).
+
+**Rejected.** Failing whenever there is a hash list would fail every verified card that Finder has browsed, and need a flag to get past.
+
+**Test.** `names::x5_*`.
