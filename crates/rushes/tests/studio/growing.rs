@@ -268,6 +268,7 @@ fn a_recording_is_followed_through_renames_by_either_side() {
     let (_studio, a, b) = live_pair();
     let mut feed = Feed::start(&a, &b);
     assert_eq!(errno(fs::rename(b.path(FEED), b.path("film/two.mxf"))), libc::EBUSY);
+    assert_eq!(errno(fs::remove_file(b.path(FEED))), libc::EBUSY);
     for (by, from, to) in [(&a, FEED, "film/ingest/one.mxf"), (&b, "film/ingest", "film/match")] {
         b.sync();
         by.shell(&format!("mv {from} {to}"));
