@@ -111,8 +111,13 @@ impl Workstation {
     }
 
     /// A write waits for this if the disk is short and the queue is draining.
-    pub async fn room_for(&self, draft: &Draft, len: u64) -> window::Admission {
-        window::admit(&self.0, draft, len).await
+    pub async fn room_for(
+        &self,
+        draft: &Draft,
+        len: u64,
+        is_write_back: bool,
+    ) -> window::Admission {
+        window::admit(&self.0, draft, len, is_write_back).await
     }
 
     /// For a `close`: whether bytes that the draft no longer has on this disk may be lost.

@@ -37,7 +37,7 @@ impl Volume {
         }
         let handle = self.handle_to_change(handle)?;
         let writer @ Writer { draft, .. } = handle.writer()?;
-        let room = self.workstation.room_for(&draft.bytes, len);
+        let room = self.workstation.room_for(&draft.bytes, len, sender.is_none());
         let Some(sender) = sender else {
             return Ok(Ready {
                 _room: Some(room.await),

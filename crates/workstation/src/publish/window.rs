@@ -34,6 +34,10 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 const MAX_WAIT_ON_FULL_DISK: Duration = Duration::from_secs(600);
 /// With nothing sent or archived for this long, the queue is not draining.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// For a spool that has been let go to leave the disk, on a busy machine.
+const FREEING_TIME: Duration = Duration::from_secs(5);
+/// Pages are written back in any order, and a disk may give a write into a hole this much more room.
+const SCATTERED_WRITE_BYTES: u64 = 2 << 20;
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -131,11 +135,17 @@ impl Room {
     }
 }
 
-/// Waits until a write of `len` bytes may go ahead.
-pub(crate) async fn admit(parts: &Parts, draft: &Draft, len: u64) -> Admission {
+/// Waits until a write of `len` bytes may go ahead. No program hears of a write-back that is refused,
+/// so that waits for as long as any room may come.
+pub(crate) async fn admit(
+    parts: &Parts,
+    draft: &Draft,
+    len: u64,
+    is_write_back: bool,
+) -> Admission {
     let (window, written) = (&parts.publisher.window, draft.written_bytes());
     let asks = written == 0 || (written - 1) / STRIDE_BYTES != (written + len - 1) / STRIDE_BYTES;
-    if !asks {
+    if !asks && !is_write_back {
         return window.reserve(len);
     }
     let began = Instant::now();
@@ -149,9 +159,9 @@ pub(crate) async fn admit(parts: &Parts, draft: &Draft, len: u64) -> Admission {
             let limit = if room.free > LAST_BYTES { MAX_WAIT } else { MAX_WAIT_ON_FULL_DISK };
             if room.admits(draft.written_bytes(), len)
                 || began.elapsed() > limit
-                || !is_draining(parts)
+                || !is_draining(parts, is_write_back)
             {
-                return window.reserve(len);
+                return window.reserve(len + if is_write_back { SCATTERED_WRITE_BYTES } else { 0 });
             }
         }
         draft.note_held_up();
@@ -160,7 +170,7 @@ pub(crate) async fn admit(parts: &Parts, draft: &Draft, len: u64) -> Admission {
 }
 
 /// An outage of a few seconds does not end that, or a long export would seldom finish.
-fn is_draining(parts: &Parts) -> bool {
+fn is_draining(parts: &Parts, is_patient: bool) -> bool {
     let (staged, window) = (&parts.local.staged, &parts.publisher.window);
     if parts.hub.is_online() && parts.swarm.store().is_reachable() {
         *window.last_wait_online.lock() = Some(Instant::now());
@@ -175,10 +185,14 @@ fn is_draining(parts: &Parts) -> bool {
             || window.is_freeing.load(Relaxed)
             || staged.snapshot_count() > 0
     };
-    is_recent(last_progress)
-        && is_recent(last_online)
-        && !parts.stopped.is_cancelled()
-        && has_any_to_free()
+    let may_give_room = match is_patient {
+        true => {
+            let quiet = last_progress.map_or(Duration::MAX, |it| it.elapsed());
+            quiet < FREEING_TIME || (quiet < MAX_WAIT_ON_FULL_DISK && has_any_to_free())
+        }
+        false => is_recent(last_progress) && has_any_to_free(),
+    };
+    may_give_room && is_recent(last_online) && !parts.stopped.is_cancelled()
 }
 
 #[cfg(test)]
