@@ -187,6 +187,16 @@ impl Inventory {
         self.queues[Class::Kept as usize].bytes + self.queues[Class::First as usize].bytes
     }
 
+    /// The lowest class in which a new copy has more than the share that is left to reads.
+    pub fn class_that_lasts(&self, capacity: u64) -> Class {
+        let mut above = self.usage.bytes;
+        let has_room = |class: &Class| {
+            above -= self.queues[*class as usize].bytes;
+            capacity.saturating_sub(above) > 2 * capacity / READ_SHARE_DIVISOR
+        };
+        Class::ALL.into_iter().find(has_room).unwrap_or(Class::First)
+    }
+
     pub fn room_for_reads_bytes(&self, capacity: u64) -> u64 {
         let fixed = self.usage.pinned_bytes + self.usage.protected_bytes;
         // In a small office every read is one of the office's copies, and displaces an older one.
@@ -430,6 +440,15 @@ mod tests {
                     return holes;
                 }
             }
+        }
+    }
+
+    #[test]
+    fn d118_a_fresh_save_is_no_mere_spare_once_the_offices_copies_fill_the_cache() {
+        let (mut inventory, limit) = (Inventory::default(), 64 << 20);
+        for (numbers, class) in [(0..32, Class::Read), (32..60, Class::Kept)] {
+            numbers.for_each(|it| _ = put(&mut inventory, it, 1 << 20, limit, Duration::ZERO));
+            assert_eq!(inventory.class_that_lasts(limit), class);
         }
     }
 

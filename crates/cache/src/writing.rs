@@ -46,6 +46,12 @@ impl Cache {
         })
     }
 
+    /// For a block that this machine has just saved. As a spare in a cache that is full of the office's
+    /// copies, it would be evicted by the next few, before anyone else had it.
+    pub fn class_of_fresh_save(&self) -> Class {
+        self.limit_bytes(false).map_or(Class::Read, |it| self.inventory().class_that_lasts(it))
+    }
+
     fn limit_bytes(&self, for_file: bool) -> Option<u64> {
         let limit = self.is_listed().then(|| self.limit())?.ok()?;
         Some(self.inventory().limit_bytes(limit, DATA_BLOCK_BYTES as u32, for_file))
