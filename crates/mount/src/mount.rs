@@ -231,6 +231,7 @@ impl Mount {
     pub async fn unmount(mut self) -> Result<()> {
         self.ended.cancel();
         self.volume.record.end();
+        self.volume.save_all_commits().await;
         let unmount = move || match self.unmounter.take() {
             Some(mut unmounter) => unmounter.unmount(),
             None if self.is_in_its_folder() => {

@@ -297,6 +297,16 @@ impl Volume {
         self.save_soon(self.workstation.with_drive(|drive, _| drive.database_of_index(index)));
     }
 
+    /// The mount is stopping, and will not be there when a save that was put off is due.
+    pub async fn save_all_commits(&self) {
+        for node in self.databases.nodes() {
+            if self.databases.get(node).is_some_and(|it| it.is_save_due.load(Ordering::Relaxed)) {
+                // Otherwise the next start finds them in the log.
+                self.save_commits(node, None).await.ok();
+            }
+        }
+    }
+
     fn save_soon(self: &Arc<Self>, node: Option<NodeId>) {
         let Some((node, database)) = node.and_then(|it| Some((it, self.databases.get(it)?))) else {
             return;

@@ -62,7 +62,7 @@ pub struct Draft {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub project: Option<FileId>,
     /// What its replacement took the place of, if that was sent before it was known to be whole.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<Content>,
     /// For a database with a write-ahead log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
