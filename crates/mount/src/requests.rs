@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use fuser::*;
 use parking_lot::Mutex;
+use rushes_workstation::control::SOCKET_XATTR;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
@@ -766,6 +767,9 @@ impl Filesystem for Requests {
     ) {
         let (name, sender, is_resent) = (name.to_owned(), sender(request), is_resent(request));
         self.run(request, async move |volume| {
+            if name == SOCKET_XATTR {
+                volume.expect_all_releases().await;
+            }
             let value = match name == RESTART_XATTR {
                 true if is_resent => Ok(Vec::new()),
                 true => Ok(volume.restart_for(sender).await.into()),

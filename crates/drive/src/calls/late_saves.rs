@@ -3,10 +3,12 @@
 //!
 //! Wait for each need that one of these gives, and then for [`Drive::snapshot_after`] it.
 
+use std::time::Duration;
+
 use rushes_ledger::{FileId, Name, Place};
 use rushes_programs::Draft;
 
-use crate::{Drive, Need, NodeId, Now};
+use crate::{DraftId, Drive, Need, NodeId, Now};
 
 impl Drive {
     /// Before a command that sends what is at or under a file or folder.
@@ -48,6 +50,21 @@ impl Drive {
                 || marked.is_some_and(|it| self.is_marked(it, draft.place.folder))
                 || shown.as_ref().is_some_and(|it| it.is_folder() && holds_it(it.file))
         })
+    }
+
+    /// The drafts that `find` waits for, or would if their time had not run out. Each has had stores since
+    /// its `close`, or a `close` that was no save.
+    pub fn saves_left_to_releases(
+        &self,
+        now: Now,
+        find: impl Fn(&Self, Now) -> Vec<Need>,
+    ) -> Vec<DraftId> {
+        let needs = find(self, Now { steady: Duration::ZERO, ..now }).into_iter();
+        let drafts = needs.filter_map(|it| match it {
+            Need::Release { draft, .. } => Some(draft),
+            _ => None,
+        });
+        drafts.filter(|it| self.drafts.all[it].dirty).collect()
     }
 
     /// If the release that `need` waited for has come, the wait for its snapshot.

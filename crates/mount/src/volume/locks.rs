@@ -569,9 +569,7 @@ impl Volume {
     /// also to files beside this one. Nothing says that a replacement through another open is whole.
     pub(super) async fn end_turn(&self, handle: &Handle, how: Unlocking) -> Result<()> {
         let (node, is_closing) = (handle.node, how == Unlocking::Implied);
-        self.workstation
-            .await_late_saves(|it, now| it.late_saves_beside(now, node, is_closing))
-            .await;
+        self.await_late_saves(|it, now| it.late_saves_beside(now, node, is_closing)).await;
         if self.may_be_database(handle.node) {
             // Another call may have saved its transaction already.
             self.vouch_for(handle.node);

@@ -371,7 +371,7 @@ impl Volume {
         let folder = self.inodes.lock().node(folder);
         if let (Ok(folder), Ok(name)) = (folder, Name::new(name.as_bytes())) {
             let find = |drive: &Drive, now| drive.late_saves_before_change(now, folder, &name);
-            self.workstation.await_late_saves(find).await;
+            self.await_late_saves(find).await;
         }
     }
 

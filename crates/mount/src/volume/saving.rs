@@ -177,7 +177,7 @@ impl Volume {
 
     pub(super) async fn follow_saves_if_marker(&self, node: NodeId) {
         let find = |drive: &Drive, now| drive.late_saves_before_marking(now, node);
-        self.workstation.await_late_saves(find).await;
+        self.await_late_saves(find).await;
     }
 
     pub(super) fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {

@@ -51,6 +51,26 @@ fn w70_a_marker_follows_a_file_that_was_unmapped_just_before() {
 }
 
 #[test]
+fn w70_it_does_so_however_long_ago_the_pages_were_written_back() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/L"]);
+    // A descriptor in a socket holds the release back, as a busy machine would.
+    let said = a.shell(
+        "python3 - <<'END'
+import ctypes, os, socket, threading, time
+libc, file, ends = ctypes.CDLL(None), os.open('p/f', os.O_RDWR | os.O_CREAT), socket.socketpair()
+libc.mmap.restype = ctypes.c_void_p
+os.ftruncate(file, 2), socket.send_fds(ends[0], [b'.'], [file])
+at = ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(2), 3, 1, file, ctypes.c_long(0)))
+os.close(file), ctypes.memmove(at, b'v2', 2), libc.munmap(at, ctypes.c_size_t(2)), time.sleep(0.6)
+threading.Timer(0.5, lambda: (print('released'), ends[1].close())).start()
+os.symlink('f', 'p/DONE'), print('marked')
+END",
+    );
+    assert_eq!(said, "released\nmarked\n");
+}
+
+#[test]
 fn w70_so_does_the_end_of_a_lock() {
     let lock = |station: &Workstation, folder: &str| {
         let guard = File::open(station.path(folder).join("L")).unwrap();
