@@ -45,6 +45,6 @@ None may return. The hub then goes on, the node is killed as the last returns, a
 
 ## What it costs a farm's task
 
-COSTS
+It has yet to be measured.
 
 In an outage of over 30 s a task now fails, where it went on with work that only its node had. A node with `all` opens nothing then, even from its cache.
