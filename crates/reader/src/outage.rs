@@ -27,6 +27,8 @@ const NOTICE_TIME: Duration = Duration::from_secs(1);
 const HUB_NOTICE_TIME: Duration = Duration::from_secs(2);
 /// A machine that has heard nobody for this long is offline.
 const OFFLINE_SILENCE: Duration = Duration::from_secs(2);
+/// A new process has noticed an outage by then.
+const TAKEOVER_TIME: Duration = Duration::from_secs(5);
 /// A peer with the block may come back before the store does.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,6 +66,8 @@ pub(crate) struct Streams {
     recent: Mutex<Recent<(u32, Subject), Arc<Stream>>>,
     /// For each thread, its latest run of slow calls.
     held_up: Mutex<Recent<u32, Range<Instant>>>,
+    /// See [`Self::note_takeover`].
+    takeover: Mutex<Option<Range<Instant>>>,
 }
 
 /// The blocks for which reads are waiting out an outage, each with the root of its file.
@@ -96,7 +100,15 @@ impl Streams {
         Self {
             recent: Recent::new(REMEMBERED_BYTES).into(),
             held_up: Recent::new(REMEMBERED_BYTES).into(),
+            takeover: Mutex::default(),
         }
+    }
+
+    /// Files that an earlier process opened come with no place. Any of them may have been waiting out an
+    /// outage that this process has yet to notice, so each counts as being read until it could have.
+    pub fn note_takeover(&self) {
+        let now = Instant::now();
+        *self.takeover.lock() = Some(now.checked_sub(PATIENCE).unwrap_or(now)..now + TAKEOVER_TIME);
     }
 
     pub fn note_call(&self, thread: u32, began: Instant) {
@@ -119,7 +131,11 @@ impl Streams {
         place: Option<&Place>,
         name: Option<&FrameName>,
     ) -> (Arc<Stream>, bool) {
-        let Some(place) = place else { return Default::default() };
+        let Some(place) = place else {
+            let spell = self.takeover.lock().clone().filter(|it| Instant::now() < it.end);
+            let spells = Spells(spell.into_iter().collect()).into();
+            return (Arc::new(Stream { spells, ..Stream::default() }), false);
+        };
         let subject = name.map_or(Subject::File(root), |name| {
             Subject::Sequence(place.folder, name.pattern.clone())
         });

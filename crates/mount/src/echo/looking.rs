@@ -124,6 +124,7 @@ fn tell_drive(
     numbers: &BTreeSet<u64>,
     last_look: SystemTime,
 ) -> (HashSet<rushes_drive::NodeId>, Vec<ShownChange>) {
+    volume.wake_watched(numbers);
     let met = volume.inodes.lock().shown_as(numbers);
     let made = volume.echoes.queues.lock().made.clone();
     let all = BTreeMap::from_iter(met.into_iter().map(|(node, met)| {

@@ -163,7 +163,7 @@ impl Inodes {
         }
     }
 
-    /// For a handle that goes on reading a version. Its inode takes new opens only if it `is_plain`.
+    /// For a handle that goes on reading a version, or a watch. Its inode takes new opens only if it `is_plain`.
     pub fn wake_open_file(
         &mut self,
         number: INodeNo,
@@ -202,11 +202,16 @@ impl Inodes {
     }
 
     pub(super) fn dormant_shown_as(&self, numbers: &BTreeSet<u64>) -> impl Iterator<Item = NodeId> {
-        let dormant = self.inheritance.dormant.iter().filter(|_| !numbers.is_empty());
+        self.dormant_watched(numbers).into_iter().map(|it| it.1)
+    }
+
+    /// The dormant inodes that `/proc` shows by these numbers, each with its node and version.
+    pub fn dormant_watched(&self, numbers: &BTreeSet<u64>) -> Vec<(INodeNo, NodeId, Option<OpId>)> {
+        let dormant = self.inheritance.dormant.iter().take_while(|_| !numbers.is_empty());
         let is_shown = |(at, it): &(&INodeNo, &Dormant)| {
             numbers.contains(&at.0) || numbers.contains(&it.node.inode_number())
         };
-        dormant.filter(is_shown).map(|it| it.1.node)
+        dormant.filter(is_shown).map(|(at, it)| (*at, it.node, it.version)).collect()
     }
 
     pub fn is_dormant(&self, number: INodeNo) -> bool {
@@ -232,7 +237,14 @@ impl Inodes {
     }
 
     fn wake(&mut self, number: INodeNo, inode: Inode) {
-        if let Some(Dormant { lookups, .. }) = self.inheritance.dormant.remove(&number) {
+        if let Some(Dormant { node, lookups, version, .. }) =
+            self.inheritance.dormant.remove(&number)
+        {
+            if let Some(key) = version.map(|it| (node, it))
+                && self.inheritance.versions.get(&key) == Some(&number)
+            {
+                self.inheritance.versions.remove(&key);
+            }
             self.by_node.entry(inode.node).or_default().push(number);
             self.by_number.insert(number, Box::new(Inode { lookups, ..inode }));
         }

@@ -16,6 +16,8 @@ use crate::volume::Carried;
 /// Spellings that differ in case, and names that renames have left. An older one is cached no longer
 /// than [`crate::volume::CACHE_TIME`].
 const MAX_NAMES_PER_INODE: usize = 8;
+/// Past this, `seekdir` to an early place gives EIO after a takeover.
+const MAX_KEYS_PER_LISTING: usize = 1 << 16;
 
 /// Inodes and handles go by the kernel's numbers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,7 +142,7 @@ pub(crate) struct Held {
     pub terms: Option<Terms>,
     pub inodes: HashMap<u64, KnownInode>,
     pub handles: BTreeMap<u64, OpenFile>,
-    pub listings: HashMap<u64, Page>,
+    pub listings: HashMap<u64, BTreeMap<usize, NameKey>>,
     pub locks: HashMap<NodeId, LockTable>,
     pub unfinished: HashSet<NodeId>,
     pub helpers: Vec<ProcessId>,
@@ -200,7 +202,13 @@ impl Held {
                     ..version
                 });
             }
-            Entry::Listed(handle, page) => _ = self.listings.insert(handle, page),
+            Entry::Listed(handle, page) => {
+                let keys = self.listings.entry(handle).or_default();
+                if keys.len() > MAX_KEYS_PER_LISTING {
+                    keys.clear();
+                }
+                keys.extend(page);
+            }
             Entry::Released(handle) => {
                 self.listings.remove(&handle);
                 if let Some(open) = self.handles.remove(&handle) {
@@ -267,7 +275,11 @@ impl Held {
             .chain(
                 self.handles.iter().map(|(number, it)| Entry::Opened(*number, it.clone().into())),
             )
-            .chain(self.listings.iter().map(|(number, page)| Entry::Listed(*number, page.clone())))
+            .chain(
+                self.listings.iter().map(|(number, page)| {
+                    Entry::Listed(*number, page.clone().into_iter().collect())
+                }),
+            )
             .chain(locks)
             .chain(self.unfinished.iter().map(|node| Entry::Unfinished(*node, true)))
             .chain(self.helpers.iter().copied().map(Entry::Helper))

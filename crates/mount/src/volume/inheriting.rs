@@ -5,7 +5,7 @@
 
 mod released;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use rushes_drive::{Caller, Content, Growing, NodeId, ProcessId, Readable, Saved, Stat, Watch};
 use rushes_launcher::Link;
-use rushes_ledger::Name;
+use rushes_ledger::{Name, OpId};
 use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
 
@@ -132,6 +132,7 @@ impl Volume {
 
     /// Follows [`Self::inherit`], once changes are being recorded.
     pub fn resume(self: &Arc<Self>, held: &Held, had_handover: bool) {
+        self.workstation.readers().note_takeover();
         for (number, open) in &held.handles {
             open.version.iter().for_each(|it| self.resume_reading(FileHandle(*number), it));
         }
@@ -385,6 +386,31 @@ impl Volume {
         }
     }
 
+    /// A watch stays on the inode that it began on, however many versions have followed.
+    pub fn wake_watched(&self, numbers: &BTreeSet<u64>) {
+        self.locked(|locked| {
+            for (number, node, version) in locked.inodes.dormant_watched(numbers) {
+                let Some(stat) = locked.drive.inherited(node).filter(|it| !it.is_folder()) else {
+                    continue;
+                };
+                let shows = Shows::Version(version.unwrap_or(OpId::NONE));
+                if Shows::last_save(&stat) == Some(shows) {
+                    self.wake_current(locked, &stat, shows);
+                } else {
+                    let attributes = self.describe(locked, &stat, shows);
+                    let shown = (node, version.unwrap_or(OpId::NONE));
+                    locked.inodes.wake_open_file(number, shown, attributes, false);
+                }
+            }
+        })
+    }
+
+    /// As a lookup would, which the kernel has not made.
+    fn wake_current(&self, locked: &mut Locked, stat: &Stat, shows: Shows) {
+        let entry = self.enter(locked, stat.parent, &stat.name, stat, shows);
+        locked.inodes.forget(entry.attributes.ino, 1);
+    }
+
     /// For a request that uses its inode before it asks the drive.
     pub(super) async fn wake(&self, number: INodeNo) {
         if self.past.get().is_some() && self.inodes.lock().is_dormant(number) {
@@ -412,10 +438,7 @@ impl Volume {
                         Shows::last_save(stat) == Some(shows)
                             && at.is_none_or(|it| (it.0, &it.1) == (stat.parent, &stat.name))
                     });
-                    let stat = stat.ok_or(Errno::ESTALE)?;
-                    // As a lookup would, which the kernel has not made.
-                    let entry = self.enter(locked, stat.parent, &stat.name, &stat, shows);
-                    locked.inodes.forget(entry.attributes.ino, 1);
+                    self.wake_current(locked, &stat.ok_or(Errno::ESTALE)?, shows);
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Listing a folder, a page at a time and with attributes, so that `ls -l` asks nothing more.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
@@ -29,22 +29,19 @@ pub(super) struct Cursor {
     keys: IndexSet<NameKey>,
     /// The index of the first of those. An earlier process gave out the others.
     first: usize,
-    /// Its last page.
-    inherited: Page,
+    inherited: BTreeMap<usize, NameKey>,
 }
 
 impl Cursor {
-    pub fn after(page: &Page) -> Self {
-        let first = page.iter().map(|it| it.0 + 1).max().unwrap_or(0);
-        Self { keys: IndexSet::new(), first, inherited: page.clone() }
+    pub fn after(keys: &BTreeMap<usize, NameKey>) -> Self {
+        let first = keys.last_key_value().map_or(0, |it| it.0 + 1);
+        Self { keys: IndexSet::new(), first, inherited: keys.clone() }
     }
 
     fn key(&self, index: usize) -> Result<NameKey> {
         let key = match index.checked_sub(self.first) {
             Some(own) => self.keys.get_index(own).ok_or(Errno::EINVAL),
-            None => {
-                self.inherited.iter().find(|it| it.0 == index).map(|it| &it.1).ok_or(Errno::EIO)
-            }
+            None => self.inherited.get(&index).ok_or(Errno::EIO),
         };
         key.cloned()
     }
