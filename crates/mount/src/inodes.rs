@@ -321,7 +321,8 @@ impl Inodes {
                 later.map(|it| it.1).filter(|it| numbers.contains(&it.node.inode_number())),
             );
         }
-        let dormant = self.dormant_shown_as(numbers).map(|it| (it, SystemTime::UNIX_EPOCH));
+        // A watched folder may be one that the drive has yet to come across.
+        let dormant = self.dormant_watched(numbers).into_iter().map(|it| (it.1, SystemTime::now()));
         found.into_iter().map(|it| (it.node, it.first_met)).chain(dormant).collect()
     }
 

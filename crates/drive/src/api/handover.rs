@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use rushes_format::FileRef;
-use rushes_ledger::{FileId, LockMode, Place, Run};
+use rushes_ledger::{FileId, LockMode, OpId, Place, Run};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, ProcessId};
 
 /// It must have them in safety when it returns.
 pub type KeepHandover = Box<dyn FnMut(Vec<HandoverEntry>) + Send>;
@@ -25,6 +25,8 @@ pub enum HandoverEntry {
     Locked(NodeId, Option<CarriedLock>),
     /// The longest version of a run that is being followed, and the file of that.
     Followed(FileId, Run, Option<(FileRef, FileId)>),
+    /// The first step of a save, and the process that is being followed for it.
+    Saver(OpId, Option<ProcessId>),
 }
 
 /// A lease that the hub has granted, and has not been seen to end.
@@ -75,6 +77,7 @@ pub struct Handover {
     pub(crate) leases: BTreeMap<FileId, CarriedLease>,
     pub(crate) locks: BTreeMap<NodeId, CarriedLock>,
     pub(crate) followed: BTreeMap<(FileId, Run), (FileRef, FileId)>,
+    pub savers: BTreeMap<OpId, ProcessId>,
     /// No new node may be numbered as these are.
     pub(crate) spares_in_use: Vec<NodeId>,
     /// Files that a command had written and closed, while its shell still had them. No entry says so.
@@ -98,6 +101,7 @@ impl Handover {
             HandoverEntry::Leased(file, lease) => set(&mut self.leases, file, lease),
             HandoverEntry::Locked(node, lock) => set(&mut self.locks, node, lock),
             HandoverEntry::Followed(file, run, it) => set(&mut self.followed, (file, run), it),
+            HandoverEntry::Saver(step, process) => set(&mut self.savers, step, process),
         }
     }
 
@@ -119,6 +123,7 @@ impl Handover {
             leases,
             locks,
             followed,
+            savers,
             spares_in_use: _,
             left_by_commands: _,
         } = self;
@@ -127,6 +132,7 @@ impl Handover {
             .chain(leases.iter().map(|(file, it)| Leased(*file, Some(it.clone()))))
             .chain(locks.iter().map(|(node, it)| Locked(*node, Some(it.clone()))))
             .chain(followed.iter().map(|((file, run), it)| Followed(*file, *run, Some(*it))))
+            .chain(savers.iter().map(|(step, process)| Saver(*step, Some(*process))))
     }
 
     /// In their order.

@@ -60,6 +60,9 @@ impl Drive {
                 self.followed.get(&it).and_then(|it| it.newest),
             )
         }));
+        let savers = self.queue.savers.take_changed().into_iter();
+        entries
+            .extend(savers.map(|it| HandoverEntry::Saver(it, self.queue.savers.get(&it).copied())));
         entries
     }
 
@@ -68,6 +71,7 @@ impl Drive {
         self.nodes.touch_all();
         self.locks.touch_all();
         self.followed.touch_all();
+        self.queue.savers.touch_all();
         let mut handover = Handover::default();
         self.take_handover_entries().into_iter().for_each(|it| handover.apply(it));
         handover
@@ -82,6 +86,7 @@ impl Drive {
     pub fn take_over(&mut self, handover: &Handover) {
         self.take_nodes_over(handover);
         self.take_locks_over(handover);
+        handover.savers.iter().for_each(|(step, it)| _ = self.queue.savers.insert(*step, *it));
         let left = handover.left_by_commands.iter().filter_map(|it| self.drafts.of(*it).next());
         self.left_by_commands = left.map(|(id, _)| id).collect();
         for (&(file, run), newest) in &handover.followed {
@@ -102,6 +107,11 @@ impl Drive {
             self.nodes.merge(from, into);
         }
         in_use.into_iter().for_each(|node| self.keep_apart(node));
+    }
+
+    /// Each needs its [`Self::handle_end_of_saver`].
+    pub fn followed_savers(&self) -> Vec<(rushes_ledger::OpId, crate::ProcessId)> {
+        self.queue.savers.iter().map(|(step, process)| (*step, *process)).collect()
     }
 
     /// Call it once every inherited reader of a recording [follows](Self::follow) that again.

@@ -201,10 +201,6 @@ impl Inodes {
         self.inheritance.has_dropped_names = true;
     }
 
-    pub(super) fn dormant_shown_as(&self, numbers: &BTreeSet<u64>) -> impl Iterator<Item = NodeId> {
-        self.dormant_watched(numbers).into_iter().map(|it| it.1)
-    }
-
     /// The dormant inodes that `/proc` shows by these numbers, each with its node and version.
     pub fn dormant_watched(&self, numbers: &BTreeSet<u64>) -> Vec<(INodeNo, NodeId, Option<OpId>)> {
         let dormant = self.inheritance.dormant.iter().take_while(|_| !numbers.is_empty());

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Device;
 use crate::lock_table::{Lock, LockTable, Owner};
+use crate::process::has_ended;
 use crate::volume::Carried;
 
 /// Spellings that differ in case, and names that renames have left. An older one is cached no longer
@@ -241,6 +242,8 @@ impl Held {
         let writers = self.handles.values().filter(|it| it.is_writer);
         let left = writers.filter(|it| it.writing == Writing::LeftByCommand);
         let mut handover = self.drive.clone();
+        // Nothing says how those ended, so their steps are taken back.
+        handover.savers.retain(|_, it| !has_ended(*it));
         handover.left_by_commands = left.map(|it| it.node).collect();
         handover
     }

@@ -133,6 +133,9 @@ impl Volume {
     /// Follows [`Self::inherit`], once changes are being recorded.
     pub fn resume(self: &Arc<Self>, held: &Held, had_handover: bool) {
         self.workstation.readers().note_takeover();
+        for (step, process) in self.workstation.with_drive(|drive, _| drive.followed_savers()) {
+            self.savers.follow(&self.workstation, process, step);
+        }
         for (number, open) in &held.handles {
             open.version.iter().for_each(|it| self.resume_reading(FileHandle(*number), it));
         }

@@ -340,6 +340,20 @@ fn a_restart_is_refused_if_the_new_process_could_not_start() {
 }
 
 #[test]
+fn k8_a_crash_keeps_the_last_settings_and_no_stored_attribute_asks_for_a_restart() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    a.write("f", "kept");
+    let file = File::open(a.path("f")).unwrap();
+    fs::write(a.data.join("settings.toml"), "cahce = '1GiB'").unwrap();
+    crash(&studio, &a);
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "kept");
+    let flags = rustix::fs::XattrFlags::empty();
+    let set = rustix::fs::fsetxattr(&file, "user.rushes.restart", b"", flags);
+    assert_eq!(set, Err(rustix::io::Errno::OPNOTSUPP));
+}
+
+#[test]
 fn restarts_under_load_fail_no_call() {
     let (studio, a, b) = Studio::pair();
     let reel = random_bytes(1, 4 * MIB);

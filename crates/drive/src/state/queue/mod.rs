@@ -25,7 +25,8 @@ use rushes_ledger::{FileId, OpId, Place, Spot};
 use rushes_rows::Table;
 use uploads::Uploads;
 
-use crate::{Content, NodeId};
+use super::tracked::Tracked;
+use crate::{Content, NodeId, ProcessId};
 
 pub(crate) use lost::LostName;
 pub(crate) use markers::{Marked, Marker};
@@ -65,6 +66,8 @@ pub(crate) struct Queue {
     /// The leases that stand in for queued lock files.
     pub stand_ins: Table<b'I', FileId, Place>,
     pub lost: Lost,
+    /// The processes that are being followed, by the first steps of their saves.
+    pub savers: Tracked<OpId, ProcessId>,
     pub awaited: Awaited,
 }
 

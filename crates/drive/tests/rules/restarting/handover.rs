@@ -185,3 +185,15 @@ fn saves_in_every_style_come_to_the_same_with_a_new_process_between_every_two_st
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
+
+#[test]
+fn y27_a_rename_whose_program_goes_on_is_not_taken_back() {
+    let (_hub, mut a, _b) = pair_with_file();
+    let (logger, folder, name) = (process(), a.stat("p").unwrap().node, Name::new("f").unwrap());
+    a.read(&logger, "p/f");
+    a.rename(&logger, "p/f", "p/f.1").unwrap();
+    let step = a.drive.follow_saver(a.now(), &logger, folder, &name).unwrap();
+    a.hand_over(&[]);
+    assert_eq!(a.names("p"), ["f.1"]);
+    assert_eq!(a.drive.followed_savers(), [(step, logger.process)]);
+}
