@@ -112,7 +112,7 @@ fn serve(socket: BorrowedFd) -> io::Result<()> {
             }
             (id, [device]) if is_fuse(device) && ids.remove(&id) => close(device.as_fd(), id)?,
             // The mount's last process had it from another run of this service.
-            (id, [device]) if is_fuse(device) => _ = close(device.as_fd(), id),
+            (id, [device]) if is_fuse(device) && close(device.as_fd(), id).is_ok() => {}
             _ => return Err(io::ErrorKind::InvalidInput.into()),
         }
     }
