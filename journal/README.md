@@ -104,6 +104,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Growing files](growing-files.md)
 - [Telling watchers of colleagues' changes](watching.md)
 - [Programs outlive their mount](takeover.md)
+- [What a mount hands to its next process](handover.md)
 
 ## Pipelines and imports
 

@@ -1,4 +1,4 @@
-# W118: a crash under a redirection (open)
+# W118: a crash under a redirection
 
 **How it shows.** The mount crashes between a command's `close` and its shell's. `{ command; } > f` exits 0, as a shell ignores the EIO from its own `close`. The file is still old, the new bytes are in history as unfinished, and the user is told.
 
@@ -10,7 +10,10 @@
 | After the crash, save if the shell closes without another write | The bytes were never synced or recorded, so the next process cannot tell that it has them all |
 | Sync and record the draft at each command's `close` | It would allow the last row. But a loop of commands pays a sync for each, and the successor needs the writer's whole state, which only an orderly restart hands over |
 
-None was built. Test: `takeover::known_bug_w118_*`.
+None of those was built.
+
+**Fix, in release 2.** The record says when a command has closed a shell's file with nothing written since. After a crash those bytes become a conflict, as nobody can say whether they are whole.
+Test: `takeover::w118_*`. What the shell wrote itself is still only kept as unfinished.
 
 ## A handle that had not written
 
@@ -29,4 +32,4 @@ EIO is safe, so it was taken out. The check now allows what the manual says: EIO
 
 **Fix.** The first write-back through a lost handle gives a notice. Test: `takeover::stores_through_a_mapping_*`.
 
-**Left.** Those stores are not kept. There is no notice if the file has lost its name, or is a SQLite connection's.
+**Left until [release 2](W124-stores-after-a-crash.md).** Those stores are not kept. There is no notice if the file has lost its name, or is a SQLite connection's.

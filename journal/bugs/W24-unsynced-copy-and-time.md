@@ -11,3 +11,13 @@ They belong to the draft, so they go wherever its bytes go after a crash.
 **Test.** `writers::w24_*`.
 
 **Cost.** One more sync of the journal for each such call, as `cp -p` and `tar` make before they close.
+
+## A temporary file's attributes
+
+An independent test of release 1 found the rest. A crash within 20 ms of a `chmod` on a closed temporary file undid it, and its program then renamed the file into place.
+
+**Cause.** Such a change is answered unsynced, since the coming rename syncs it.
+
+**Fix.** The takeover's record has it until the disk does, and a successor makes it again (`volume/patches.rs`). Syncing each would have doubled rsync's syncs.
+
+**Test.** `record::tests::w24_*` covers the record. Only the script that found it hits the 20 ms.
