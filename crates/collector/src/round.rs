@@ -178,12 +178,13 @@ impl<'a, W: World> Round<'a, W> {
         }
     }
 
-    /// What unsent saves need. A borrowed index that is not in the bucket stops nothing, since a
-    /// loan could also name contents that had yet to be sent.
+    /// What unsent saves need. An index that is not in the bucket stops nothing, since a workstation
+    /// also names contents that it has yet to send.
     async fn held(&self, counter: &mut Counter<'a, W>) -> Result<Ids> {
         let ask = |query| survey::held(self.world, self.scratch, query);
         let mut borrowed = Count::default();
         let mut roots = ask(|from| Query::BorrowedRoots { from }).await?;
+        roots.add(ask(|from| Query::HeldRoots { from }).await?);
         roots.add(ask(|from| Query::SparedRoots { which: Sparing::Held, from }).await?);
         counter.extend(&mut borrowed, roots).await?;
         borrowed.blocks.add(ask(|from| Query::HeldBlocks { from }).await?);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::seventh::Parting;
 use crate::access::member;
+use crate::limits::MAX_HELD_ROOTS;
 use crate::rows::{Rows, RowsMut, decode};
 use crate::tenure::{span, spans};
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     keys,
 };
 
-/// A purge's row, for as long as it is pending.
+/// A purge's row, for as long as it is pending. A dropped snapshot that had purged files has one too.
 #[derive(Serialize, Deserialize)]
 pub struct Remains {
     project: FileId,
@@ -150,6 +151,29 @@ pub fn spare(
     let is_unarchived = is_unarchived || old.is_some_and(|it| it.is_unarchived);
     let (parted, project) = (Parting::default(), Some(project));
     tables.put_row(&key, &Spared { root, made, parted, is_unarchived, project });
+}
+
+/// A snapshot has shown some of what is spared until `time`, so only later renewals count.
+pub fn note_shown(tables: &mut impl TablesMut, (project, now): (FileId, Time), time: Time) {
+    Remains::edit(tables, project, now, |it| it.began = it.began.max(time));
+}
+
+/// What workstations have open or unsent, a workstation at a time. No version need have it, as after
+/// a loss of history. Whatever a purge spares is left to that purge, which an admin can end.
+pub fn held_roots(tables: &impl Tables, from: &Cursor) -> Page<BlockId> {
+    let mut machines = BTreeSet::from_iter(holding_spans(tables).iter().map(|it| it.machine));
+    let mut page = Page { items: Vec::new(), next: None };
+    machines.retain(|it| it.0.to_be_bytes()[..] >= from.0[..]);
+    for machine in machines {
+        if page.items.len() >= MAX_HELD_ROOTS {
+            page.next = Some(Cursor(machine.0.to_be_bytes().to_vec().into()));
+            break;
+        }
+        let roots: Vec<BlockId> = tables.row(&keys::held_roots(machine)).unwrap_or_default();
+        let is_unspared = |it: &BlockId| tables.first::<Spared>(&keys::spared(*it)).is_none();
+        page.items.extend(roots.into_iter().filter(is_unspared));
+    }
+    page
 }
 
 pub fn spared_roots(tables: &impl Tables, which: Sparing, from: &Cursor) -> Page<BlockId> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rushes_format::{BlockId, MachineId, Role};
 
 use crate::access::{member, members};
-use crate::limits::{MAX_HISTORY_SEARCH, RETENTION_NOTICE};
+use crate::limits::{MAX_HISTORY_SEARCH, MIN_RETENTION, RETENTION_NOTICE};
 use crate::rows::Rows;
 use crate::tree::{Lineage, Stored, Tree};
 use crate::{
@@ -70,6 +70,14 @@ fn span_of(tables: &impl Tables, member: &Member) -> Option<Span> {
     (role == Role::Workstation).then_some(Span { until, ..span })
 }
 
+/// An image of a disk builds on what it shows for a week, and looks like a machine that was only
+/// switched off. The disk's later self may have renewed meanwhile, but not after that week.
+fn with_images(tables: &impl Tables, span: &Span) -> Span {
+    let joined = member(tables, span.machine).map_or(Time::ZERO, |it| it.joined);
+    let imaged = Time(span.since.0.saturating_sub(MIN_RETENTION.as_millis() as u64));
+    Span { since: imaged.max(joined).min(span.since), ..*span }
+}
+
 pub struct Appraiser {
     pub rules: Rules,
     now: Time,
@@ -82,6 +90,9 @@ impl Appraiser {
     pub fn new(tables: &impl Tables, rules: Rules) -> Self {
         let (now, mut spans) = (crate::time(tables), spans(tables));
         spans.retain(|it| !it.is_given_up);
+        if rules >= Rules::Ninth {
+            spans.iter_mut().for_each(|it| *it = with_images(tables, it));
+        }
         // Those that are away are the ones to name.
         spans.sort_by_key(|it| it.until);
         Self { rules, now, began: collection(tables).map_or(now, |it| it.began), spans }
@@ -142,7 +153,7 @@ impl Appraiser {
     }
 
     /// A workstation may have opened or copied it until then. Zero if it has been in none.
-    fn last_in_snapshot(&self, tables: &impl Tables, id: VersionId) -> Time {
+    pub fn last_in_snapshot(&self, tables: &impl Tables, id: VersionId) -> Time {
         match self.rules >= Rules::Seventh && tables.first::<u64>(&keys::freezers(id)).is_some() {
             true => self.now,
             false => tables.row(&keys::thawed(id)).unwrap_or(Time::ZERO),

@@ -260,7 +260,7 @@ impl<T: TablesMut> Step<'_, T> {
             let page = self.tables.rows::<Version>(&keys::histories(file), &from, *room);
             for version in page.items {
                 if !is_frozen(self.tables, VersionId(file, version.number)) {
-                    self.tables.delete(&keys::history(file, version.number));
+                    self.erase_version(project, VersionId(file, version.number));
                     *room -= 1;
                 } else {
                     let id = VersionId(file, version.number);
@@ -271,6 +271,20 @@ impl<T: TablesMut> Step<'_, T> {
             next = page.next;
         }
         *room > 0
+    }
+
+    /// One that has not expired has been kept by a snapshot, from which any workstation may have
+    /// opened or copied it until now. `owner` spares its blocks.
+    pub(super) fn erase_version(&mut self, owner: FileId, VersionId(file, number): VersionId) {
+        if self.rules >= Rules::Ninth
+            && let Some(kept) = self.tables.version(file, number).filter(|it| it.expired.is_none())
+            && let Some(blocks) = kept.content.as_ref().and_then(|it| it.blocks())
+        {
+            let now = self.now();
+            sparing::spare(self.tables, (owner, now), (blocks.root, kept.committed), false);
+            sparing::note_shown(self.tables, (owner, now), now);
+        }
+        self.tables.delete(&keys::history(file, number));
     }
 
     fn note_unerased(&mut self, project: FileId, add: impl FnOnce(&mut Unerased)) {

@@ -202,19 +202,28 @@ impl<T: TablesMut> Step<'_, T> {
             let root = version.content.as_ref()?.blocks()?.root;
             let tenure = appraiser.tenure(self.tables, (&file, &version, root), None);
             if tenure == Tenure::Due {
-                self.spare_if_purged(&appraiser, &file.entry, (root, version.committed));
+                self.spare_if_purged(&appraiser, (*id, &file.entry), (root, version.committed));
             }
             (tenure == Tenure::Due).then(|| self.expire((id.0, Some(file)), version, round))
         };
         versions.iter().filter(|id| expire(id).is_some()).count() as u64
     }
 
-    fn spare_if_purged(&mut self, appraiser: &Appraiser, file: &Entry, content: (BlockId, Time)) {
+    fn spare_if_purged(
+        &mut self,
+        appraiser: &Appraiser,
+        (id, file): (VersionId, &Entry),
+        content: (BlockId, Time),
+    ) {
         let (project, now) = (self.tables.lineage(file.parent).project_of(file), self.now());
         if self.rules == Rules::Seventh {
             sparing::seventh::spare_if_held(self.tables, &appraiser.spans, file, content);
         } else if self.rules >= Rules::Eighth && is_purged(self.tables, project) {
             sparing::spare(self.tables, (project, now), content, false);
+            if self.rules >= Rules::Ninth {
+                let shown = appraiser.last_in_snapshot(self.tables, id);
+                sparing::note_shown(self.tables, (project, now), shown);
+            }
         }
     }
 

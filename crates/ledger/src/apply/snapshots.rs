@@ -5,7 +5,7 @@ use super::{Step, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_SNAPSHOTS};
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::{is_frozen, project_of_snapshot};
+use crate::tenure::{is_frozen, is_purged, project_of_snapshot};
 use crate::tree::Tree;
 use crate::{
     Access, Audience, Cursor, FileId, FrozenRow, Name, News, Put, Refusal, Rules, Snapshot,
@@ -44,7 +44,7 @@ impl<T: TablesMut> Step<'_, T> {
             (Some(snapshot), SnapshotStep::Clear) => {
                 self.require_hub(caller)?;
                 (snapshot.state == SnapshotState::Dropped)
-                    .then(|| self.clear_rows(id))
+                    .then(|| self.clear_rows(&snapshot))
                     .ok_or(Refusal::Stale)
             }
         }
@@ -145,7 +145,9 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.put_row(&keys::snapshot(snapshot.id), &Snapshot { state, ..snapshot });
     }
 
-    fn clear_rows(&mut self, id: u64) {
+    fn clear_rows(&mut self, snapshot: &Snapshot) {
+        let (id, project) = (snapshot.id, self.project_of_snapshot(snapshot));
+        let owner = if is_purged(self.tables, project) { project } else { FileId::new(0, id) };
         let page = self.tables.rows(&keys::frozen_rows(id), &Cursor::default(), MAX_LISTED_IDS);
         for FrozenRow { folder, name, version: version @ VersionId(file, number), .. } in page.items
         {
@@ -159,7 +161,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             // Its file has been purged, and it was left only for snapshots of other projects.
             if stored.is_none() && !is_frozen(self.tables, version) {
-                self.tables.delete(&keys::history(file, number));
+                self.erase_version(owner, version);
             }
         }
         if page.next.is_none() {

@@ -219,6 +219,10 @@ pub enum Query {
     BorrowedRoots {
         from: Cursor,
     },
+    /// For the collector: the contents that workstations have open or unsent.
+    HeldRoots {
+        from: Cursor,
+    },
     /// For the collector: purged contents that a workstation may have copied in another project.
     SparedRoots {
         which: crate::Sparing,

@@ -184,6 +184,10 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Spans => Answer::Spans(spans(tables)),
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held(keys::HELD_BLOCKS, from)?),
         Query::BorrowedRoots { from } => Answer::HeldBlocks(view.held(keys::BORROWED_ROOTS, from)?),
+        Query::HeldRoots { from } => {
+            caller.require_store()?;
+            Answer::HeldBlocks(crate::sparing::held_roots(tables, from))
+        }
         Query::SparedRoots { which, from } => {
             caller.require_store()?;
             Answer::HeldBlocks(crate::sparing::spared_roots(tables, *which, from))

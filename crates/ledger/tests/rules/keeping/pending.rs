@@ -158,3 +158,52 @@ fn e26_a_purge_blanks_no_line_by_its_text_and_counts_those_that_it_cannot_place(
     let unerased = Unerased { audit_lines: 1, ..Unerased::default() };
     assert_eq!(studio.ask(HUB, Query::Unerased(namesake)), Ok(Answer::Unerased(unerased)));
 }
+
+#[test]
+fn e19_an_absent_workstation_holds_what_an_image_of_its_disk_could_still_build_on() {
+    let (mut studio, v1) = retaining();
+    let v2 = studio.commit(A, save_of(&v1, 2));
+    studio.pass(2, &[]);
+    studio.commit(A, save_of(&v2, 3));
+    studio.pass(6, &[]);
+    studio.pass(1000, &[C]);
+    assert_eq!((studio.expire(), studio.tenure(2)), (vec![1], Tenure::Held(C)));
+    studio.pass(1, &[]);
+    assert_eq!(studio.expire(), [1, 2]);
+}
+
+#[test]
+fn z40_a_dropped_snapshot_spares_its_purged_files_until_every_workstation_has_reported() {
+    let (mut studio, file) = with_store();
+    studio.take_snapshot(1, studio.project);
+    studio.do_chores();
+    let scrap = studio.folder(A, FileId::ROOT, "scrap");
+    let moved = studio.commit(A, rename_of(&file, scrap.id, "f"));
+    [&moved, &scrap].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+    studio.keep(HUB, Keeping::Purge { project: scrap.id, is_now: true });
+    studio.run_round();
+    studio.pass(30, &[]);
+    studio.run_round();
+    assert_eq!(studio.keep(A, Keeping::Snapshot(1, SnapshotStep::Drop)), Reply::Done);
+    studio.do_chores();
+    studio.pass(1, &[C]);
+    studio.run_round();
+    assert_eq!((studio.appraisals(None), studio.spared(Sparing::Held)), (vec![], vec![1]));
+    studio.renew(C, &[1]);
+    assert_eq!(studio.spared(Sparing::Held), [1]);
+    studio.renew(C, &[]);
+    assert_eq!(studio.spared(Sparing::Ended), [1]);
+}
+
+#[test]
+fn z46_a_held_content_that_no_version_has_is_kept_unless_a_purge_has_let_go_of_it() {
+    let (mut studio, _) = with_store();
+    let show = studio.purged("show", 2);
+    studio.pass(1, &[]);
+    studio.renew(C, &[2, 7]);
+    studio.let_go(C, show);
+    let held = |it: &Studio| it.roots(Query::HeldRoots { from: Cursor::default() });
+    assert_eq!(held(&studio), [7]);
+    studio.keep(HUB, Keeping::GiveUp(C));
+    assert_eq!(held(&studio), [0; 0]);
+}
