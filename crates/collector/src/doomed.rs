@@ -26,6 +26,9 @@ pub async fn record(
 pub async fn marks(world: &impl World) -> Result<Vec<u64>> {
     let mut marks = Vec::new();
     for (path, _) in world.list(DOOMED_PATH.into()).try_collect::<Vec<_>>().await? {
+        if !is_record(&path) {
+            continue;
+        }
         let Some(bytes) = world.read(&path).await? else { continue };
         marks.extend(unchecked(&path, &bytes).with_context(|| {
             format!(
@@ -34,4 +37,22 @@ pub async fn marks(world: &impl World) -> Result<Vec<u64>> {
         })?);
     }
     Ok(marks)
+}
+
+/// Desktops and backup tools leave files of their own in a folder.
+fn is_record(path: &str) -> bool {
+    let name = path.strip_prefix(DOOMED_PATH).and_then(|it| it.strip_prefix('/')?.split_once('-'));
+    name.is_some_and(|(round, batch)| round.parse::<u64>().and(batch.parse::<u64>()).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn e49_only_a_rounds_own_names_are_records() {
+        let names = ["12-0", "Thumbs.db", "12-0 (copy)", "._12-0", "@eaDir/12-0"];
+        let found = names.map(|name| is_record(&format!("{DOOMED_PATH}/{name}")));
+        assert_eq!(found, [true, false, false, false, false]);
+    }
 }

@@ -5,6 +5,7 @@
 
 pub(super) mod reserve;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -97,6 +98,19 @@ impl Folder {
             .and_then(|()| file.sync_all())
             .inspect_err(|_| self.discard(&draft))?;
         Ok((draft, file))
+    }
+
+    /// Returns once no power cut can bring them back.
+    pub fn delete_all(&self, names: &[PathBuf]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.delete(name))?;
+        let folders = BTreeSet::from_iter(names.iter().filter_map(|name| name.parent()));
+        for folder in folders {
+            // If it has gone with its last object, the one above it says so.
+            if absent_as_none(self.settle(&folder.join("name")))?.is_none() {
+                absent_as_none(self.settle(folder))?;
+            }
+        }
+        Ok(())
     }
 
     /// A spare's folder, or a list's, goes with the last object in it.

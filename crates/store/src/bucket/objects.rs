@@ -554,10 +554,8 @@ impl Objects {
     /// It goes round [`Requests`], which would send it again, and the S3 client retries nothing.
     pub async fn delete_once(&self, paths: Vec<Path>) -> Result<()> {
         if self.is_folder() {
-            let delete = move |it: &Folder| {
-                Ok(paths.iter().try_for_each(|path| it.delete(&name_of(path)))?)
-            };
-            return self.in_folder(delete).await;
+            let names = Vec::from_iter(paths.iter().map(name_of));
+            return self.in_folder(move |it| Ok(it.delete_all(&names)?)).await;
         }
         self.delete_all(paths).await
     }

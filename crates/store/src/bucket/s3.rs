@@ -1,5 +1,7 @@
 //! A bucket at an S3 service: its address, its keys, and how an object is put there or deleted.
 
+mod bulk;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -88,6 +90,7 @@ impl S3 {
         let mut builder = AmazonS3Builder::new()
             .with_endpoint(&settings.endpoint)
             .with_client_options(client)
+            .with_http_connector(bulk::Connector)
             // The library's retries would hide a bucket that is away, and be timed as one request.
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
             .with_bucket_name(&settings.bucket)
