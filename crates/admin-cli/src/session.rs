@@ -29,6 +29,16 @@ pub fn load_enrolment(folder: Option<&Path>) -> Result<Enrolment> {
     })
 }
 
+/// As [`load_enrolment`]; else this account's store's.
+pub fn load_any_enrolment(folder: Option<&Path>) -> Result<Enrolment> {
+    load_enrolment(folder).or_else(|error| match error.downcast_ref() {
+        Some(EnrolmentError::NotEnrolled(_)) if folder.is_none() => {
+            Enrolment::load_as(Role::Store, None).map_err(|_| error)
+        }
+        _ => Err(error),
+    })
+}
+
 impl Session {
     pub async fn open(folder: Option<&Path>) -> Result<Self> {
         let enrolment = load_enrolment(folder)?;

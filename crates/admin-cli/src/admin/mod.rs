@@ -21,7 +21,7 @@ use rushes_ledger::DrivePath;
 pub(crate) use self::machines::describe_invitation;
 use self::output::Output;
 use crate::enrol::{Addresses, readdress};
-use crate::session::{Session, load_enrolment, parse_drive_path};
+use crate::session::{Session, load_any_enrolment, parse_drive_path};
 
 #[derive(clap::Args)]
 pub struct Admin {
@@ -119,7 +119,7 @@ impl Admin {
             }
             Task::Machines { departed: false } => machines::list(&session.await?, output).await,
             Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
-            Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
+            Task::Readdress(addresses) => readdress(load_any_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
             Task::Users => access::list(&session.await?, output).await,

@@ -38,7 +38,7 @@ impl Checker<'_> {
         Ok(findings)
     }
 
-    /// Unless its file is still under `top`, and so is checked with its history.
+    /// Unless it is checked with its file's history, which leaves out the checkpoints of recordings.
     pub async fn check_frozen(
         &self,
         page: &FrozenPage,
@@ -49,10 +49,14 @@ impl Checker<'_> {
         if let (FrozenBody::File(_, content), Some(VersionId(file, number))) =
             (entry.body, entry.version)
             && let Some(blocks) = content.blocks()
-            && unless_gone(hub.locate(file).await)?.is_none_or(|it| !overlap(&it.path, top))
         {
             let version =
                 self.kept_versions(file).await?.into_iter().find(|it| it.number == number);
+            if version.is_some()
+                && unless_gone(hub.locate(file).await)?.is_some_and(|it| overlap(&it.path, top))
+            {
+                return Ok(Findings::default());
+            }
             let now = Time::from(jiff::Timestamp::now());
             let age = version.map_or(Duration::MAX, |it| now.since(it.committed));
             let name = format!("{path} in snapshot {}", page.snapshot);
