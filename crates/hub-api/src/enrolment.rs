@@ -17,6 +17,7 @@ use rushes_ledger::{InvitationId, Member};
 use rushes_wire::{Authority, Credentials, Identity, MachineKey};
 use serde::{Deserialize, Serialize};
 
+use crate::occupant::identity_of_file;
 use crate::{Revocation, Roster};
 
 /// How often a running machine looks whether its network has given it another address.
@@ -177,14 +178,23 @@ impl Enrolment {
         replace_file(&self.folder, REVOCATIONS_FILE, &codec::encode(all))
     }
 
-    /// See [`rushes_ledger::Submission::token`].
+    /// See [`rushes_ledger::Submission::token`]. Its file names itself, so a copy of this folder has none.
     pub fn token(&self) -> rushes_ledger::Time {
-        let bytes = fs::read(self.folder.join(TOKEN_FILE)).unwrap_or_default();
-        codec::decode(&bytes).unwrap_or_default()
+        let path = self.folder.join(TOKEN_FILE);
+        let bytes = fs::read(&path).unwrap_or_default();
+        if let Ok(of_release_1) = codec::decode(&bytes) {
+            drop(self.save_token(of_release_1));
+            return of_release_1;
+        }
+        let (token, owner): (_, String) = codec::decode(&bytes).unwrap_or_default();
+        let is_own = path.metadata().is_ok_and(|it| identity_of_file(&it) == owner);
+        if is_own { token } else { rushes_ledger::Time::ZERO }
     }
 
     pub fn save_token(&self, token: rushes_ledger::Time) -> Result<()> {
-        replace_file(&self.folder, TOKEN_FILE, &codec::encode(&token))
+        replace_file_by(&self.folder, TOKEN_FILE, |file| {
+            file.write_all(&codec::encode(&(token, identity_of_file(&file.metadata()?))))
+        })
     }
 
     /// The replicas in `roster`, then any others that were known at joining.
@@ -224,10 +234,18 @@ pub(crate) fn end_application(folder: &Path) -> Result<()> {
 }
 
 fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    replace_file_by(folder, name, |file| file.write_all(bytes))
+}
+
+fn replace_file_by(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> std::io::Result<()>,
+) -> Result<()> {
     let path = folder.join(name);
     let replace = || {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(bytes)?;
+        fill(file.as_file_mut())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
         File::open(folder)?.sync_all()

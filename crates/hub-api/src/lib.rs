@@ -30,7 +30,7 @@ pub use enrolment::{
 };
 pub use error::HubError;
 pub use milestone::Milestone;
-pub use occupant::{Occupant, Reception};
+pub use occupant::{Occupant, Reception, identity_of_file};
 pub use protocol::{BackupStatus, Contact, HubStatus, MAX_VIEW_LEASE, Roster, Step};
 pub use purge_change::PurgeChange;
 pub use report::{

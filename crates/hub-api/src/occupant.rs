@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use rushes_format::codec;
 use rushes_ledger::Home;
@@ -40,6 +41,12 @@ impl Occupant {
         let (hardware, disks) = (std::array::from_fn(|_| parts.next()), disks.as_ref().map(digest));
         Self { run, home: Home { folder, hardware, board, disks } }
     }
+}
+
+/// A file's inode and birth. A rename or a reboot keeps them, and no copy of the file has them.
+pub fn identity_of_file(file: &fs::Metadata) -> String {
+    let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    format!("{} {}\n", file.ino(), born.unwrap_or_default().as_nanos())
 }
 
 /// Of the NVMe and SATA disks inside it. Any other kind may be shared with other computers.

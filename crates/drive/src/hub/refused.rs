@@ -18,7 +18,7 @@ impl Drive {
     }
 
     /// Whether a deletion, or a save that could go, waits behind a save of `source`, or that save
-    /// is a recovered one.
+    /// is a recovered one, or has no bytes of its own.
     pub fn is_in_the_way(&self, source: Source) -> bool {
         self.saves_of(source).into_iter().any(|turn| self.must_not_wait(turn))
     }
@@ -57,7 +57,13 @@ impl Drive {
     }
 
     fn must_not_wait(&self, turn: Turn) -> bool {
-        self.queue.ops[&turn].recovers.is_some() || self.is_superseded(turn)
+        let op = &self.queue.ops[&turn];
+        // A backup, or a rename over another file, only gives a version another name.
+        let is_renaming = |it: &Put| {
+            matches!(it.filling.content, Content::Blocks(_))
+                && (it.from.is_some() || it.backup_of.is_some())
+        };
+        op.recovers.is_some() || op.put().is_some_and(is_renaming) || self.is_superseded(turn)
     }
 
     /// Whether a name that the save has had is since emptied, or has content that is not waiting too.

@@ -7,14 +7,15 @@
 //!
 //! An image of the whole disk keeps its anchor, and looks like a machine that was only switched off.
 //! So the anchor is dated, and holds for only as long as the shortest retention keeps a version.
+//! The hub's hold reaches that far back from each renewal.
 
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use rushes_hub_api::identity_of_file;
 use rushes_ledger::limits::MIN_RETENTION;
 
 const FILE_NAME: &str = "anchor";
@@ -30,7 +31,9 @@ impl Anchor {
     /// A new data folder has none, and nor has one of an earlier release, whose age is unknown.
     pub fn load(data: &Path) -> Self {
         let path = data.join(FILE_NAME);
-        let is_own = |file: &Metadata| fs::read(&path).is_ok_and(|it| it == identity(file));
+        let is_own = |file: &Metadata| {
+            fs::read_to_string(&path).is_ok_and(|it| it == identity_of_file(file))
+        };
         let date = path.metadata().ok().filter(is_own).and_then(|it| it.modified().ok());
         Self { path, date: date.into(), writing: Mutex::default() }
     }
@@ -59,16 +62,11 @@ impl Anchor {
         let draft = self.path.with_extension("new");
         drop(fs::remove_file(&draft));
         let mut file = fs::File::create_new(&draft)?;
-        file.write_all(&identity(&file.metadata()?))?;
+        file.write_all(identity_of_file(&file.metadata()?).as_bytes())?;
         file.set_modified(date)?;
         file.sync_all()?;
         fs::rename(draft, &self.path)
     }
-}
-
-fn identity(file: &Metadata) -> Vec<u8> {
-    let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    format!("{} {}\n", file.ino(), born.unwrap_or_default().as_nanos()).into_bytes()
 }
 
 #[cfg(test)]

@@ -3,9 +3,13 @@
 //! The span holds what is current, and what is in a snapshot, even against a purge. It does not hold
 //! older versions. So a copy from history first needs the hub's word that its blocks will stay.
 //! Without that, the program copies the bytes.
+//!
+//! Nor does it hold what was purged while this disk lay in an image, or under an early release. So
+//! after each start, any copy needs the hub to have been heard once.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -31,13 +35,14 @@ const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Gate {
     pub(super) anchor: Anchor,
     pub(super) wants_anchor: Notify,
+    pub(super) has_heard_hub: AtomicBool,
     unanswered: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Gate {
     pub fn new(data: &Path) -> Self {
-        let (wants_anchor, unanswered) = Default::default();
-        Self { anchor: Anchor::load(data), wants_anchor, unanswered }
+        let (wants_anchor, has_heard_hub, unanswered) = Default::default();
+        Self { anchor: Anchor::load(data), wants_anchor, has_heard_hub, unanswered }
     }
 }
 
@@ -60,22 +65,28 @@ impl Workstation {
 
     /// Whether a draft may inherit the blocks of `content`.
     pub async fn may_build_on(&self, content: &Snapshot) -> bool {
+        self.is_kept(content, || self.holds_its_view()).await
+    }
+
+    /// Whether it is all here, or `is_held` is true or soon becomes so.
+    async fn is_kept(&self, content: &Snapshot, is_held: impl Fn() -> bool) -> bool {
         let catching_up = async {
             self.0.gate.wants_anchor.notify_one();
-            while !self.holds_its_view() {
+            while !is_held() {
                 sleep(ANCHOR_INTERVAL).await;
             }
             Ok(())
         };
         let roots = || content.stored_files().iter().map(|it| it.root).collect();
-        self.holds_its_view()
+        is_held()
             || are_cached(&self.0, roots()).await
             || promptly(&self.0, catching_up).await.is_ok()
     }
 
     /// Whether a draft may refer to the blocks of `excerpt`, which is part of `from`.
     pub async fn leave_to_refer(&self, excerpt: &Snapshot, from: NodeId) -> Result<()> {
-        ensure!(self.may_build_on(excerpt).await, "it may have expired");
+        let is_held = || self.holds_its_view() && self.0.gate.has_heard_hub.load(Relaxed);
+        ensure!(self.is_kept(excerpt, is_held).await, "it may have expired or been purged");
         let (parts, root) = (&self.0, excerpt.stored_files().into_iter().next().map(|it| it.root));
         let version = parts.local.peek(|drive| drive.version_shown_as(from));
         let Some((version, root)) = version.zip(root) else { return Ok(()) };
