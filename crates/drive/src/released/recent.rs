@@ -70,7 +70,17 @@ impl Drive {
                 let way =
                     folders.into_iter().zip(path.0).map(|(folder, name)| Place { folder, name });
                 let (way, proof) = (Way(way.collect()), Default::default());
-                self.remember_change(Remembered { id, made, way, deed, proof, from: None });
+                let (from, base, inherits) = (None, None, false);
+                self.remember_change(Remembered {
+                    id,
+                    made,
+                    way,
+                    deed,
+                    proof,
+                    from,
+                    base,
+                    inherits,
+                });
             }
         }
         if !disk.scan(&[AWAITED], &[AWAITED], 1)?.is_empty() {

@@ -54,8 +54,18 @@ impl Drive {
         let Filling { content, attributes, .. } = lost.filling;
         let deed =
             Deed::Save { content, attributes, kind: lost.kind.unwrap_or(SaveKind::Ordinary) };
-        self.salvage.blockless.push(Remembered { id, made, way, deed, proof, from: None });
-        self.salvage.blockless.make_room();
+        let (from, base, inherits) = (None, None, false);
+        self.salvage.blockless.push(Remembered {
+            id,
+            made,
+            way,
+            deed,
+            proof,
+            from,
+            base,
+            inherits,
+        });
+        self.salvage.blockless.make_room(now.wall());
     }
 
     /// The saves that were named as lost, and whose blocks are still worth looking for.

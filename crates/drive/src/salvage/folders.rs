@@ -70,7 +70,13 @@ impl Drive {
         let attributes =
             Attributes { mode: 0o755, modified_ns: now.wall_ns, ..Attributes::default() };
         let op = self.new_op(now, folder, Action::MakeFolder { place: place.clone(), attributes });
-        let op = Op { goes_first: true, ..op };
+        let mut op = Op { goes_first: true, ..op };
+        // The folders above may be lost too, and the hub must be told which project this is for.
+        let above = |it: &FileId| Some(self.nodes.merged_into(self.last_known_place(*it)?.folder));
+        op.ancestors
+            .extend(std::iter::successors(Some(place.folder), above).take(MAX_FOLDER_DEPTH));
+        op.ancestors.sort_unstable();
+        op.ancestors.dedup();
         self.observing(now.wall_ns, vec![place], |drive| drive.queue.push(op));
     }
 }

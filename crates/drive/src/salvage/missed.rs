@@ -53,6 +53,17 @@ impl Drive {
         }
     }
 
+    /// Whoever made a lost save knew the version before it. So they can put the recovered file in
+    /// its place, unless a colleague has saved there since.
+    pub(super) fn turn_bases_back(&mut self, saves: &[Remembered]) {
+        for Remembered { id, way, base, .. } in saves.iter().rev() {
+            if let Some((at, base)) = way.0.last().zip(*base) {
+                let spot = spot_of(self.nodes.merged_into(at.folder), &at.name);
+                self.judge_mut().note_save_lost(&spot, *id, base);
+            }
+        }
+    }
+
     /// The file that was taken from `path` is coming back.
     fn guard_return(&mut self, path: &DrivePath) {
         let Some((name, above)) = path.0.split_last() else { return };

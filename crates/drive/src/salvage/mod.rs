@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use folders::LostFolders;
 use remembered::Recent;
-use rushes_format::MachineId;
+use rushes_format::{BlockId, MachineId};
 use rushes_ledger::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use rushes_ledger::{
     Base, Change, DrivePath, FileId, InRun, Notice, NoticeKind, OpId, Place, Position, Query, Time,
@@ -49,6 +49,8 @@ pub(crate) struct Salvage {
     strayed: BTreeSet<(FileId, FileId)>,
     /// Where in `saves` the last checkpoint of each recording is.
     checkpoints: BTreeMap<OpId, u64>,
+    /// The queued contents that take blocks from a stored file, and some that have left the queue.
+    inheriting: BTreeSet<BlockId>,
     /// Since the start.
     losses: u64,
     /// The turn after the last recovered save. Whoever waits for earlier work waits for those too.
@@ -95,6 +97,7 @@ impl Salvage {
             folders: LostFolders::default(),
             strayed: BTreeSet::new(),
             checkpoints: BTreeMap::new(),
+            inheriting: BTreeSet::new(),
             losses: 0,
             queued_until: 0,
             is_forgotten: false,
@@ -267,6 +270,7 @@ impl Drive {
         self.keep_in_their_projects(&mut saves.changes);
         let others = self.salvage.others.take(missing);
         self.guard_renamed_over(&saves.changes);
+        self.turn_bases_back(&saves.changes);
         self.give_lasting_names(&mut saves.changes, &others.changes);
         self.miss_renamed(now, &others.changes);
         self.recover_saves(now, saves);

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
-    self as ledger, Attributes, Change, DrivePath, FileId, Name, OpId, Operation, Place, Proof,
-    SaveKind, Time, Verdict,
+    self as ledger, Attributes, Base, Change, DrivePath, FileId, Name, OpId, Operation, Place,
+    Proof, SaveKind, Time, Verdict,
 };
 use rushes_rows::{DiskTable, Table};
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,11 @@ use serde::{Deserialize, Serialize};
 use crate::state::queue::{Action, Op};
 use crate::{Content, Drive, Row, StoredRows, UnsentSave};
 
-/// Of saves, and as many of other changes.
-const MAX_REMEMBERED: u64 = 10_000;
+/// The hub's backups go back a week, and a copy of the bucket may go back further.
+const REMEMBERED_TIME: Duration = Duration::from_hours(30 * 24);
+/// Of saves, and as many of other changes. The first number stay whatever their age.
+const MIN_REMEMBERED: u64 = 10_000;
+const MAX_REMEMBERED: u64 = 2_000_000;
 /// A step holds the drive's lock, so it must be too short for playback to notice.
 const PAGE_ROWS: usize = 256;
 
@@ -32,6 +36,12 @@ pub(crate) struct Remembered {
     /// For a save that was a rename over another file, the name that it emptied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<DrivePath>,
+    /// The version that a save was made from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<Base>,
+    /// A save has blocks that were in the bucket before, and that the store has not read since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherits: bool,
 }
 
 /// A place and those of the folders above it, from the top down.
@@ -147,11 +157,27 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
         }
     }
 
-    pub(super) fn make_room(&mut self) {
-        let spare = PAGE_ROWS.min(self.len().saturating_sub(MAX_REMEMBERED) as usize);
+    pub(super) fn make_room(&mut self, now: Time) {
         // A page at a time, as reading the oldest costs far more than adding one.
-        if spare == PAGE_ROWS {
-            self.forget_oldest(spare);
+        let page = PAGE_ROWS as u64;
+        if self.len() >= MIN_REMEMBERED + page && self.next_number().is_multiple_of(page) {
+            // Twice what comes in, so that a burst does not stay for ever.
+            let spare = (2 * page).min(self.len() - MIN_REMEMBERED) as usize;
+            let is_old = |(_, it): &(_, Remembered)| now.since(it.made) > REMEMBERED_TIME;
+            let old = self.rows.page(None, spare).into_iter().take_while(is_old).count();
+            self.forget_oldest(old.max(self.len().saturating_sub(MAX_REMEMBERED) as usize));
+        }
+    }
+
+    /// The next few, from the number `first`.
+    pub(super) fn page(&self, first: u64) -> Vec<(((), u64), Remembered)> {
+        self.rows.page(first.checked_sub(1).map(|it| ((), it)).as_ref(), PAGE_ROWS)
+    }
+
+    pub(super) fn edit(&mut self, number: u64, edit: impl FnOnce(&mut Remembered)) {
+        if let Some(mut change) = self.rows.get(&((), number)) {
+            edit(&mut change);
+            self.rows.insert(((), number), change);
         }
     }
 
@@ -223,7 +249,12 @@ impl Drive {
         let mut way =
             Vec::from_iter(std::iter::successors(place, above).take(MAX_FOLDER_DEPTH + 1));
         way.reverse();
-        Some(Remembered { id, made, way: Way(way), deed, proof: op.proof.clone(), from })
+        let (proof, base) = (op.proof.clone(), op.put().map(|it| it.base));
+        let base = base.filter(|it| {
+            *it != Base::Nothing && matches!(verdict, Some(Verdict::Committed { .. }))
+        });
+        let inherits = sealed.is_some_and(|it| self.salvage.inheriting.contains(&it.root));
+        Some(Remembered { id, made, way: Way(way), deed, proof, from, base, inherits })
     }
 
     /// `None` if nobody would miss it.
@@ -259,14 +290,15 @@ impl Drive {
     }
 
     pub(crate) fn remember_change(&mut self, change: Remembered) {
+        let (is_save, now) = (matches!(change.deed, Deed::Save { .. }), change.made);
         let salvage = &mut self.salvage;
-        match change.deed {
-            Deed::Save { .. } => salvage.saves.push(change),
-            _ => salvage.others.push(change),
+        if is_save {
+            salvage.saves.push(change)
+        } else {
+            salvage.others.push(change)
         }
         if !salvage.past().is_in_doubt {
-            salvage.saves.make_room();
-            salvage.others.make_room();
+            if is_save { salvage.saves.make_room(now) } else { salvage.others.make_room(now) }
         }
     }
 

@@ -1,26 +1,74 @@
 //! Which saves to look for in the bucket, after it may have gone back.
 
-use rushes_format::{BlockId, MachineId};
-use rushes_ledger::{DrivePath, OpId};
+use std::collections::BTreeSet;
 
-use super::remembered::{Deed, Remembered};
+use rushes_format::{BlockId, MachineId};
+use rushes_ledger::{DrivePath, OpId, Place};
+
+use super::remembered::{Deed, Remembered, Way};
 use crate::{Content, Drive, Now};
 
 /// Unlike any of the hub's.
 pub(super) const UNCHECKED: u64 = u64::MAX;
 
 impl Drive {
+    /// A queued content has been sealed, and takes some blocks from a stored file.
+    pub fn note_inheritance(&mut self, root: BlockId) {
+        const SLACK: usize = 1024;
+        if self.salvage.inheriting.len() > 2 * self.queue.ops.len() + SLACK {
+            let sealed =
+                self.queue.ops.values().filter_map(|op| self.queue.uploads.sealed(op.content()?));
+            let queued = BTreeSet::from_iter(sealed.map(|it| it.root));
+            self.salvage.inheriting.retain(|it| queued.contains(it));
+        }
+        self.salvage.inheriting.insert(root);
+    }
+
+    /// The store has read every block of the remembered save with this number.
+    pub fn handle_read_back(&mut self, number: u64) {
+        self.salvage.saves.edit(number, |it| it.inherits = false);
+    }
+
+    /// Every save that is queued or decided has, or will have, a lower number.
+    pub fn saves_so_far(&self) -> u64 {
+        self.salvage.saves.next_number() + self.queue.ops.len() as u64
+    }
+
+    /// Visits the next few remembered saves that have blocks, from the number `first`, and returns where
+    /// to go on. Each comes with its number, and whether the store has yet to read what it inherits.
+    pub fn visit_stored_saves(
+        &self,
+        first: u64,
+        mut visit: impl FnMut(u64, (OpId, BlockId), bool, &[Place]),
+    ) -> Option<u64> {
+        let page = self.salvage.saves.page(first);
+        for (((), number), Remembered { id, way, deed, inherits, .. }) in &page {
+            if let Deed::Save { content: Content::Blocks(file), .. } = deed {
+                visit(*number, (*id, file.root), *inherits, &way.0);
+            }
+        }
+        page.last().map(|(((), number), _)| number + 1)
+    }
+
+    /// Where a save was made, and where that folder is now. `None` if its file has left that name.
+    pub fn paths_of_save(&self, way: &[Place]) -> Option<[DrivePath; 2]> {
+        let at = way.last()?;
+        let is_listed = self.mirror.listings.contains_key(&at.folder);
+        let has_left = is_listed && self.mirror.at(&at.spot()).is_none();
+        (!has_left).then(|| [Way(way.into()).path(), self.queued_path(at)])
+    }
+
     pub fn has_checked_since(&self, setback: u64) -> bool {
         self.salvage.past().checked_setback == setback
     }
 
-    /// The remembered saves that have blocks, with the ids that they may have been sent under.
-    pub fn saves_to_check(&mut self) -> (Vec<(OpId, BlockId, DrivePath)>, Vec<MachineId>) {
+    /// The remembered saves that have blocks.
+    pub fn saves_to_check(&self) -> Vec<(OpId, BlockId, DrivePath)> {
         let root = |(_, Remembered { id, way, deed, .. })| match deed {
             Deed::Save { content: Content::Blocks(file), .. } => Some((id, file.root, way.path())),
             _ => None,
         };
-        (self.salvage.saves.all().filter_map(root).collect(), self.salvage.former_ids(self.machine))
+        self.salvage.saves.all().filter_map(root).collect()
     }
 
     pub fn former_ids(&mut self) -> Vec<MachineId> {

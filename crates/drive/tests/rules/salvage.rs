@@ -414,21 +414,45 @@ fn b4_a_save_returns_beside_its_file_though_its_folders_rename_was_lost() {
 }
 
 #[test]
-fn b4_the_last_ten_thousand_saves_return_and_the_loss_of_earlier_ones_is_told() {
-    const SAVES: usize = 10_300;
+fn u19_a_months_saves_return_however_many_and_the_loss_of_earlier_ones_is_told() {
+    const OLD: usize = 200;
+    const SAVES: usize = OLD + 10_600;
     let (hub, mut a, _b) = pair();
     let (backup, job) = (hub.back_up(), process());
-    a.disconnect();
-    (0..SAVES).for_each(|it| a.write(&job, &format!("p/{it}"), "frame"));
-    a.connect();
-    a.sync();
+    for (numbers, days) in [(0..OLD, 31), (OLD..SAVES, 29)] {
+        a.disconnect();
+        numbers.for_each(|it| a.write(&job, &format!("p/{it}"), "frame"));
+        a.connect();
+        a.sync();
+        hub.pass(Duration::from_hours(24 * days));
+    }
     lose(&hub, &backup, [&mut a]);
     a.sync();
     let number = |name: &String| name.split_once(" (recovered").unwrap().0.parse().unwrap();
     let back = BTreeSet::<usize>::from_iter(a.names("p").iter().map(number));
-    assert!((10_000..SAVES).contains(&back.len()), "{}", back.len());
-    assert!(back.iter().copied().eq(SAVES - back.len()..SAVES));
+    assert!(back.iter().copied().eq(OLD..SAVES), "{} from {:?}", back.len(), back.first());
     assert!(a.was_told("cannot be named or recovered") && a.status().queued == 0);
+}
+
+#[test]
+fn u19_a_recovered_file_is_renamed_over_its_original_unless_a_colleague_has_saved_since() {
+    for has_colleague_saved in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let backup = hub.back_up();
+        ["v2", "v3"].into_iter().for_each(|it| edit(&mut a, "p/f", it));
+        a.sync();
+        lose(&hub, &backup, [&mut a, &mut b]);
+        settle(&mut a, &mut b);
+        if has_colleague_saved {
+            edit(&mut b, "p/f", "bob");
+            sync(&mut b, &mut a);
+        }
+        let recovered = a.names("p").into_iter().find(|it| it.contains("recovered")).unwrap();
+        a.rename(&process(), &format!("p/{recovered}"), "p/f").unwrap();
+        sync(&mut a, &mut b);
+        let expected = if has_colleague_saved { ("bob".into(), 1) } else { ("v3".into(), 0) };
+        assert_eq!((b.peek("p/f"), hub.conflicts().len()), expected);
+    }
 }
 
 #[test]

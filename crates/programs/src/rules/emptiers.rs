@@ -64,6 +64,19 @@ impl Judge {
         });
     }
 
+    /// The hub has lost the version `lost`, which was made here from `base`. A running program that
+    /// has it loaded is still behind.
+    pub fn note_save_lost(&mut self, spot: &Spot, lost: OpId, base: Base) {
+        let has_it =
+            |it: &Record| matches!(it.owner, Owner::User(_)) && it.base.version() == Some(lost);
+        if self.bases.get(spot, &[]).records.iter().any(has_it) {
+            self.bases.update(spot, &[], |memory| {
+                let records = memory.records.iter_mut().filter(|it| has_it(it));
+                records.for_each(|it| it.base = base);
+            });
+        }
+    }
+
     pub fn emptier_of(&self, spot: &Spot) -> Option<Emptier> {
         self.bases.get(spot, &[]).emptier
     }

@@ -6,6 +6,7 @@
 pub(crate) mod archive;
 pub(crate) mod blockless;
 pub(crate) mod blocks;
+pub(crate) mod doubts;
 pub(crate) mod early;
 pub(crate) mod freeing;
 pub(crate) mod setbacks;
@@ -106,6 +107,7 @@ pub(crate) struct Publisher {
     last_failure: Mutex<Option<Instant>>,
     blocks_lost: Notify,
     pub setbacks: setbacks::Setbacks,
+    pub doubts: doubts::Doubts,
     window: window::Window,
     freed: freeing::Freed,
 }
@@ -157,6 +159,7 @@ impl Publisher {
             last_failure: Mutex::default(),
             blocks_lost: Notify::new(),
             setbacks: Default::default(),
+            doubts: Default::default(),
             window: Default::default(),
             freed: Default::default(),
         }
@@ -428,6 +431,9 @@ async fn seal(
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm, rushes_wire::Due::Save));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
+    if snapshot.stored_files().iter().any(|it| !publisher.freed.contains(it.root)) {
+        parts.local.with_drive(|drive, _| drive.note_inheritance(file.root));
+    }
     let last_save = sealing.note_sealed(snapshot.revision(), file);
     let base = parts.archive.base_of(file.root);
     let base = base.unwrap_or_else(|| base_for_receipt(parts, snapshot, last_save));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use rushes_format::{BlockId, Receipt};
 use rushes_hub_api::HubError;
-use rushes_ledger::{Answer, DrivePath, FileId, Query};
+use rushes_ledger::{Answer, DrivePath, FileId, OpId, Query};
 use rushes_swarm::PublishError;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -77,6 +77,10 @@ struct Stored {
 }
 
 pub(crate) async fn run(parts: Arc<Parts>) {
+    tokio::join!(super::doubts::note_breaks(&parts), keep_looking(parts.clone()));
+}
+
+async fn keep_looking(parts: Arc<Parts>) {
     let (mut asked, mut rosters) = (parts.publisher.setbacks.asked.subscribe(), parts.hub.roster());
     let (mut stored, mut interval) = (Stored::default(), FIRST_INTERVAL);
     loop {
@@ -156,28 +160,37 @@ async fn look(parts: &Parts, stored: &mut Stored) -> Result<(), HubError> {
     Ok(())
 }
 
-/// The newest first. What has expired or been purged must not be sent again, or be called lost.
+/// The newest first.
 async fn unconfirmed(parts: &Parts, stored: &BTreeSet<BlockId>) -> Result<Vec<Save>, HubError> {
-    let ((mut remembered, formerly), position) =
-        parts.local.with_drive(|drive, _| (drive.saves_to_check(), drive.position()));
+    let mut remembered = parts.local.peek(|drive| drive.saves_to_check());
     let archiving = BTreeSet::from_iter(parts.archive.committed().into_iter().map(|it| it.0));
     remembered.retain(|(_, root, _)| !stored.contains(root) && !archiving.contains(root));
-    remembered.reverse();
     let misses = BTreeMap::from_iter(
         parts.publisher.setbacks.lacking().iter().map(|it| (it.root, it.misses)),
     );
-    let mut unconfirmed = Vec::new();
-    for page in remembered.chunks(SAVES_PER_QUESTION) {
-        let saves = page.iter().map(|(op, root, _)| (*op, *root)).collect();
-        let question = Query::StillKept { saves, formerly: formerly.clone() };
+    let asked = Vec::from_iter(remembered.iter().map(|(op, root, _)| (*op, *root)));
+    let files = still_kept(parts, &asked).await?;
+    let describe = |(op, root, path)| {
+        let misses = misses.get(&root).copied().unwrap_or(0);
+        Some(Save { file: *files.get(&op)?, root, path, misses })
+    };
+    Ok(remembered.into_iter().rev().filter_map(describe).collect())
+}
+
+/// With their files. What has expired or been purged must not be sent again, or be called lost.
+pub(super) async fn still_kept(
+    parts: &Parts,
+    saves: &[(OpId, BlockId)],
+) -> Result<BTreeMap<OpId, FileId>, HubError> {
+    let (formerly, position) =
+        parts.local.with_drive(|drive, _| (drive.former_ids(), drive.position()));
+    let mut files = BTreeMap::new();
+    for page in saves.chunks(SAVES_PER_QUESTION) {
+        let question = Query::StillKept { saves: page.into(), formerly: formerly.clone() };
         let Answer::Saves(kept) = parts.hub.query(question, position).await?.value else {
             return Err(HubError::wrong_reply());
         };
-        let files = BTreeMap::from_iter(kept);
-        unconfirmed.extend(page.iter().cloned().filter_map(|(op, root, path)| {
-            let misses = misses.get(&root).copied().unwrap_or(0);
-            Some(Save { file: *files.get(&op)?, root, path, misses })
-        }));
+        files.extend(kept);
     }
-    Ok(unconfirmed)
+    Ok(files)
 }

@@ -135,3 +135,26 @@ fn a31_a_lost_save_stays_in_its_project_though_its_folders_move_is_undone() {
         assert_eq!(files(&hub), [&secret, "/p/d/public (recovered, ann): before"]);
     }
 }
+
+#[test]
+fn u19_an_editors_lost_folders_are_made_again_inside_each_other_and_nothing_is_held() {
+    use rushes_ledger::{Access, Action};
+    let (hub, mut a, mut b) = pair();
+    hub.manage(Action::SetUser { user: "ann".into(), admin: None, all_projects: Some(false) });
+    let (project, access) = (hub.entry("p").id, Some(Access::Editor));
+    hub.manage(Action::Grant { user: "ann".into(), project, access });
+    let backup = hub.back_up();
+    let shots = Vec::from_iter((0..8).map(|it| format!("p/day/reel/{it}")));
+    let folders = [&["p/day".into(), "p/day/reel".into()], &shots[..]].concat();
+    a.sync();
+    folders.iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    shots.iter().for_each(|it| a.write(&process(), &format!("{it}/cut"), "ann"));
+    a.sync();
+    shots.iter().for_each(|it| a.unlink(&format!("{it}/cut")).unwrap());
+    folders.iter().rev().for_each(|it| a.rmdir(it).unwrap());
+    a.sync();
+    lose(&hub, &backup, [&mut a, &mut b]);
+    settle(&mut a, &mut b);
+    let expected = shots.iter().map(|it| format!("/{it}/cut (recovered, ann): ann"));
+    assert_eq!(files(&hub), Vec::from_iter(expected));
+}

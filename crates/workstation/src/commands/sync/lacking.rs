@@ -1,30 +1,31 @@
-//! What `sync --archived` and `status` say of the versions that a bucket lost when it went back.
+//! What `sync --archived` and `status` say of the versions that the bucket has lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
-use rushes_ledger::{Answer, DrivePath, Lacking, Query};
-use rushes_store::Walked;
+use rushes_ledger::{Answer, DrivePath, FileId, Lacking, Located, Query};
+use rushes_store::{StoreError, Walked};
 use tokio::time::sleep;
 
 use crate::ask;
 use crate::commands::Context;
 use crate::control::reports::Notice;
+use crate::publish::doubts;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_NAMED: usize = 20;
+/// To read a file that seems to have been mended.
+const MAX_ATTEMPTS: u32 = 4;
 
 /// Waits for what the bucket has lost to be sent again, and complains of each file that is not.
 pub(super) async fn complaints(context: &Context<'_>) -> Result<BTreeSet<String>, HubError> {
     let mut files = own(context).await;
     files.extend(loop {
-        match anyones(context).await {
-            Ok(Some(files)) => break files,
-            Ok(None) => context.report("waiting for the hub to check the bucket for losses"),
-            Err(error) if error.is_transient() => context.report(format!("waiting: {error}")),
-            Err(error) => return Err(error),
+        match patiently(context, || anyones(context)).await? {
+            Some(files) => break files,
+            None => context.report("waiting for the hub to check the bucket for losses"),
         }
         sleep(CHECK_INTERVAL).await;
     });
@@ -41,7 +42,67 @@ pub(super) async fn complaints(context: &Context<'_>) -> Result<BTreeSet<String>
         )),
         Err(error) => Some(format!("{path} may have been lost when the bucket went back: {error}")),
     };
-    Ok(files.iter().filter_map(complaint).collect())
+    let mut complaints = BTreeSet::from_iter(files.iter().filter_map(complaint));
+    complaints.extend(doubted(context, &found).await?);
+    Ok(complaints)
+}
+
+/// Has the store look again for this machine's doubted saves, other than those just `sought`, and
+/// has the offices mend them. A file is read again once it is mended, as only so many faults are named.
+async fn doubted<T>(
+    context: &Context<'_>,
+    sought: &BTreeMap<BlockId, T>,
+) -> Result<Vec<String>, HubError> {
+    let (parts, mut complaints) = (context.parts, Vec::new());
+    let is_within = |path: &DrivePath| context.is_within(path, &context.path);
+    let mut saves = patiently(context, || doubts::doubted(parts, is_within)).await?;
+    saves.retain(|(it, _)| it.inherits || !sought.contains_key(&it.root));
+    for attempt in 1.. {
+        if saves.is_empty() {
+            break;
+        }
+        while !parts.swarm.store().is_reachable() {
+            context.report("waiting for the store, to check what it has of earlier saves");
+            sleep(CHECK_INTERVAL).await;
+        }
+        context.report("having the store check earlier saves, and the blocks that edits inherit");
+        let mut faulty = Vec::new();
+        for (save, file) in doubts::look_for(parts, std::mem::take(&mut saves)).await {
+            match patiently(context, || ask::file(parts, Query::File(file))).await {
+                Ok(it) if it.shows(save.root) && is_within(&it.path) => {
+                    faulty.push((save, file, it.path))
+                }
+                Ok(_) | Err(HubError::Refused(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let found = parts.swarm.store().seek(faulty.iter().map(|it| it.0.root).collect()).await;
+        for (save, file, path) in faulty {
+            match &found[&save.root] {
+                Err(StoreError::Unreachable) => saves.push((save, file)),
+                Ok(Walked::Whole(_)) if attempt < MAX_ATTEMPTS => saves.push((save, file)),
+                Err(error) => complaints.push(format!("{path} cannot be checked in the bucket: {error}")),
+                Ok(_) => complaints.push(format!(
+                    "{path} has blocks that the bucket has lost, has damaged or cannot read, and no \
+                     office has sent them yet; switch on any machine that may have it, or save it again"
+                )),
+            }
+        }
+    }
+    Ok(complaints)
+}
+
+async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
+    context: &Context<'_>,
+    ask: impl Fn() -> F,
+) -> Result<T, HubError> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_transient() => context.report(format!("waiting: {error}")),
+            answer => return answer,
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
 }
 
 /// The saves that this machine could not send again, where their files still show them.
@@ -66,8 +127,26 @@ async fn anyones(context: &Context<'_>) -> Result<Option<Vec<(DrivePath, BlockId
         _ => return Err(HubError::wrong_reply()),
     }
     let all: Vec<Lacking> = ask::pages(context.parts, |from| Query::Lacking { from }).await?;
+    if all.is_empty() {
+        return Ok(Some(Vec::new()));
+    }
+    // A resolve or a restore may have given any of them to another file.
+    let roots = BTreeSet::from_iter(all.iter().map(|it| it.version.root));
+    let shown = files_at_path(context).await?.into_iter();
+    let shown = shown.filter_map(|it| Some((it.path, it.entry.content.blocks()?.root)));
     let current = all.into_iter().filter(|it| it.is_current);
-    Ok(Some(current.filter_map(|it| Some((it.path?, it.version.root))).collect()))
+    let current = current.filter_map(|it| Some((it.path?, it.version.root)));
+    Ok(Some(shown.filter(|(_, root)| roots.contains(root)).chain(current).collect()))
+}
+
+async fn files_at_path(context: &Context<'_>) -> Result<Vec<Located>, HubError> {
+    let found = context.stat(&context.path).await.map_err(|it| HubError::Failed(it.to_string()))?;
+    let Some((_, under)) = found else { return Ok(Vec::new()) };
+    let mut all = ask::pages(context.parts, |from| Query::Tree { under, from }).await?;
+    if under != FileId::ROOT {
+        all.push(ask::file(context.parts, Query::File(under)).await?);
+    }
+    Ok(all)
 }
 
 /// They last as long as the losses do.
