@@ -58,13 +58,13 @@ impl Remains {
 
 /// The spans of those that may still have work to send.
 fn holding_spans(tables: &impl Tables) -> Vec<Span> {
-    let mut all = spans(tables);
+    let mut all = crate::strangers::with_their_spans(tables);
     all.retain(|it| !it.is_given_up && !is_succeeded(tables, it.machine));
     all
 }
 
 /// Whether its queue is now that of another id, which has said what it needs.
-fn is_succeeded(tables: &impl Tables, machine: MachineId) -> bool {
+pub fn is_succeeded(tables: &impl Tables, machine: MachineId) -> bool {
     let heir = tables.row(&keys::heir(machine));
     let heir = heir.and_then(|it| member(tables, it).zip(span(tables, it)));
     heir.is_some_and(|(member, span)| span.since > member.joined)

@@ -88,7 +88,7 @@ pub struct Appraiser {
 
 impl Appraiser {
     pub fn new(tables: &impl Tables, rules: Rules) -> Self {
-        let (now, mut spans) = (crate::time(tables), spans(tables));
+        let (now, mut spans) = (crate::time(tables), crate::strangers::with_their_spans(tables));
         spans.retain(|it| !it.is_given_up);
         if rules >= Rules::Ninth {
             spans.iter_mut().for_each(|it| *it = with_images(tables, it));

@@ -2,7 +2,8 @@
 
 use anyhow::{Result, bail, ensure};
 use rushes_format::MachineId;
-use rushes_ledger::{Action, FileId, Keeping, is_same_label};
+use rushes_hub_api::{HubClient, HubError};
+use rushes_ledger::{Action, Answer, FileId, Keeping, Position, Query, is_same_label};
 use rushes_terminal::say;
 
 use super::machines::{ever_enrolled, only_one_named};
@@ -52,6 +53,15 @@ async fn pending_purge(session: &Session, typed: &str) -> Result<FileId> {
 async fn absent_workstation(session: &Session, name: &str) -> Result<MachineId> {
     let mut members = ever_enrolled(session).await?;
     members.retain(|it| it.user.is_some());
+    let is_members = members.iter().any(|it| is_same_label(name, &it.name));
+    let is_meant = |(id, own): &(MachineId, String)| {
+        id.to_string() == name || !is_members && is_same_label(name, own)
+    };
+    if let Some((id, _)) =
+        strangers(&session.hub, session.position).await?.into_iter().find(is_meant)
+    {
+        return Ok(id);
+    }
     let member = only_one_named(&members, "workstation", name)?;
     let machines = session.hub.machines().await?;
     ensure!(
@@ -59,4 +69,21 @@ async fn absent_workstation(session: &Session, name: &str) -> Result<MachineId> 
         "{name} is running, and lets go by itself after the next round"
     );
     Ok(member.id)
+}
+
+/// The workstations that joined in a history which the hub has lost, and that it keeps versions for.
+async fn strangers(hub: &HubClient, at_least: Position) -> Result<Vec<(MachineId, String)>> {
+    match hub.query(Query::Strangers, at_least).await?.value {
+        Answer::Strangers(all) => Ok(all),
+        _ => bail!(HubError::wrong_reply()),
+    }
+}
+
+/// None for a project's own admin, who may not ask.
+pub(super) async fn labels_of_strangers(
+    hub: &HubClient,
+    at_least: Position,
+) -> Vec<(MachineId, String)> {
+    let all = strangers(hub, at_least).await.unwrap_or_default().into_iter();
+    all.map(|(id, name)| (id, format!("{name} (of the lost history, id {id})"))).collect()
 }

@@ -142,7 +142,7 @@ impl Preview {
         let members = session.all_members().await?;
         let is_unique =
             |name| members.iter().filter(|it| is_same_label(name, &it.name)).count() == 1;
-        let names = BTreeMap::from_iter(members.iter().map(|it| {
+        let mut names = BTreeMap::from_iter(members.iter().map(|it| {
             (
                 it.id,
                 if is_unique(&it.name) {
@@ -152,6 +152,7 @@ impl Preview {
                 },
             )
         }));
+        names.extend(super::let_go::labels_of_strangers(&session.hub, session.position).await);
         appraise(session, trial, |version| {
             let tally = match version.tenure {
                 Tenure::Expired => return,

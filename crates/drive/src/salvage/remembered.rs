@@ -226,6 +226,8 @@ impl Drive {
         let from = source.map(|it| self.queued_path(&it.at));
         let is_done = !matches!(verdict, Some(Verdict::Refused(_)));
         let rename = || from.clone().filter(|_| is_done).map(|from| Deed::Rename { from });
+        // A command's request has no places.
+        let asked = if let Change::Move { to, .. } = &change { Some(to.clone()) } else { None };
         let mut deed = self.deed_of(change, verdict).or_else(rename)?;
         // The last step of a slow save. Its file would otherwise come back only under the scratch name.
         if let Action::Move { from, filling, .. } = &op.action
@@ -243,7 +245,7 @@ impl Drive {
                 _ => None,
             })
         };
-        let place = op.places().last().cloned().or_else(|| self.place_of(op.file));
+        let place = op.places().last().cloned().or(asked).or_else(|| self.place_of(op.file));
         let place = place.or_else(|| answered(op.file));
         let above = |it: &Place| self.last_known_place(it.folder).or_else(|| answered(it.folder));
         let mut way =

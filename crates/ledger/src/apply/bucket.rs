@@ -1,11 +1,18 @@
 //! Which bucket is the studio's, and what tells it from a copy of it.
 
+use std::collections::BTreeSet;
+
+use rushes_format::BlockId;
+
 use super::members::label;
 use super::{Step, invalid};
 use crate::access::Caller;
 use crate::query::stocktaking;
 use crate::rows::{Rows, RowsMut};
-use crate::{BucketRecord, Refusal, Rules, StockStep, Stocktaking, Tables, TablesMut, keys};
+use crate::{
+    BucketRecord, Refusal, Rules, Shortfall, StockStep, Stocktaking, Tables, TablesMut, VersionId,
+    keys,
+};
 
 pub fn bucket_record(tables: &impl Tables) -> BucketRecord {
     tables.row(keys::BUCKET_RECORD).unwrap_or_default()
@@ -73,17 +80,44 @@ impl<T: TablesMut> Step<'_, T> {
         if setback != stocktaking::setback(self.tables) {
             return Err(invalid("the bucket may have gone back again since"));
         }
-        let key = keys::shortfall;
         match step {
-            StockStep::Lacking(all) => {
-                all.iter().for_each(|it| self.tables.put_row(&key(it.id), it))
-            }
-            StockStep::Cleared(all) => all.iter().for_each(|id| self.tables.delete(&key(*id))),
+            StockStep::Lacking(all) => all.iter().for_each(|it| self.note_shortfall(*it)),
+            StockStep::Cleared(all) => all.iter().for_each(|id| self.clear_shortfall(*id)),
             StockStep::Reached(next) => {
                 self.tables.put_row(keys::STOCKTAKING, &Stocktaking { setback, next: next.clone() })
             }
         }
         Ok(())
+    }
+
+    /// A resolve or a restore gives blocks to another version, perhaps of another file, with no receipt.
+    pub(super) fn pass_shortfall_on(&mut self, id: VersionId, root: BlockId) {
+        if self.rules >= Rules::Ninth && self.tables.get(&keys::lacking(root)).is_some() {
+            self.note_shortfall(Shortfall { id, root });
+        }
+    }
+
+    fn note_shortfall(&mut self, shortfall: Shortfall) {
+        if self.rules >= Rules::Ninth {
+            self.clear_shortfall(shortfall.id);
+            let key = keys::lacking(shortfall.root);
+            let mut all: BTreeSet<VersionId> = self.tables.row(&key).unwrap_or_default();
+            all.insert(shortfall.id);
+            self.tables.put_row(&key, &all);
+        }
+        self.tables.put_row(&keys::shortfall(shortfall.id), &shortfall);
+    }
+
+    fn clear_shortfall(&mut self, id: VersionId) {
+        let key =
+            self.tables.row::<Shortfall>(&keys::shortfall(id)).map(|it| keys::lacking(it.root));
+        if let Some(key) = key
+            && let Some(mut all) = self.tables.row::<BTreeSet<VersionId>>(&key)
+        {
+            all.remove(&id);
+            if all.is_empty() { self.tables.delete(&key) } else { self.tables.put_row(&key, &all) }
+        }
+        self.tables.delete(&keys::shortfall(id));
     }
 
     fn replace_bucket(&mut self, stamp: Option<[u8; 16]>) {

@@ -14,7 +14,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::sparing::{self, Remains};
 use crate::tenure::{span, spans};
 use crate::tree::Tree;
-use crate::{FileId, OpId, Refusal, Rules, Span, TablesMut, Time, Verdict, keys};
+use crate::{FileId, OpId, Refusal, Rules, Span, TablesMut, Time, Verdict, keys, strangers};
 
 /// The latest. The very last is never made if the draft was closed as it freed its disk.
 const SAVES_PER_HOLD: usize = 8;
@@ -91,7 +91,9 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn give_up(&mut self, caller: &Caller, machine: MachineId) -> Result<(), Refusal> {
         caller.require_admin()?;
         let found = span(self.tables, machine).and(member(self.tables, machine));
-        self.audit(&caller.author, "let-go", found.ok_or(Refusal::NotFound)?.name);
+        let name = found.map(|it| it.name).or_else(|| strangers::name_of(self.tables, machine));
+        self.audit(&caller.author, "let-go", name.ok_or(Refusal::NotFound)?);
+        strangers::remove(self.tables, machine);
         self.end_holds(machine);
         Ok(())
     }
@@ -113,7 +115,9 @@ impl<T: TablesMut> Step<'_, T> {
         project: FileId,
     ) -> Result<(), Refusal> {
         caller.require_admin()?;
-        let member = member(self.tables, machine).ok_or(Refusal::NotFound)?;
+        let name = member(self.tables, machine).map(|it| it.name);
+        let name =
+            name.or_else(|| strangers::name_of(self.tables, machine)).ok_or(Refusal::NotFound)?;
         let remains = self.tables.row::<Remains>(&keys::remains(project));
         let mut remains = remains.ok_or_else(|| invalid("no purge of that project is pending"))?;
         remains.let_go.insert(machine, self.now());
@@ -121,7 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
         for (_, draft) in remains.drafts.into_iter().filter(|it| it.0 == machine) {
             self.release_blocks(machine, draft);
         }
-        let detail = format!("{}, for the purge of --id {project}", member.name);
+        let detail = format!("{name}, for the purge of --id {project}");
         self.audit(&caller.author, "let-go", detail);
         Ok(())
     }

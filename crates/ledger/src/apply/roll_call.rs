@@ -90,6 +90,9 @@ impl<T: TablesMut> Step<'_, T> {
             }
             _ => None,
         }));
+        for (id, name) in &strangers {
+            self.hold_for((*id, name));
+        }
         if !strangers.is_empty() {
             let mut call = roll_call(self.tables);
             call.awaited.extend(strangers.keys());
@@ -98,7 +101,14 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// Its hold outlasts the roll call, which an admin may end just to have reservations again.
+    fn hold_for(&mut self, stranger: (MachineId, &str)) {
+        let now = self.now();
+        crate::strangers::add(self.tables, stranger, now);
+    }
+
     pub(super) fn await_admins_word(&mut self) {
+        self.hold_for(crate::strangers::UNKNOWN);
         let call = RollCall { awaits_admin: true, ..roll_call(self.tables) };
         self.tables.put_row(keys::ROLL_CALL, &call);
     }
@@ -107,8 +117,10 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn end_doubt_of_bucket(&mut self, is_copy: bool) {
         let mut call = roll_call(self.tables);
         if std::mem::take(&mut call.doubts_bucket) {
-            call.awaits_admin |= is_copy;
             self.tables.put_row(keys::ROLL_CALL, &call);
+            if is_copy {
+                self.await_admins_word();
+            }
         }
     }
 

@@ -207,6 +207,8 @@ pub enum Query {
     Purges,
     /// Every workstation's.
     Spans,
+    /// For studio admins: the workstations that joined in a lost history, and still hold versions.
+    Strangers,
     /// For studio admins and stores: see [`crate::Keeping::HoldBlocks`].
     HeldBlocks {
         from: Cursor,
@@ -282,6 +284,7 @@ pub enum Answer {
     PendingPurges(Vec<crate::PendingPurge>),
     Unerased(crate::Unerased),
     Spans(Vec<crate::Span>),
+    Strangers(Vec<(rushes_format::MachineId, String)>),
     HeldBlocks(Page<BlockId>),
     HeldDrafts(Page<u64>),
     Projects(Vec<FileId>),

@@ -22,7 +22,7 @@ use crate::access::Caller;
 use crate::forgetting::verdicts::verdict_of;
 use crate::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
-use crate::tenure::{collection, is_purged, spans};
+use crate::tenure::{collection, is_purged};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Cursor, DrivePath, Entry, FileId, Invitation,
@@ -181,7 +181,11 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Frozen { folder, from } => Answer::Frozen(view.frozen(*folder, from)?),
         Query::Purge(project) => Answer::Purge(tables.row(&keys::purge(view.start(*project)?))),
         Query::Purges => Answer::Purges(view.purges()?),
-        Query::Spans => Answer::Spans(spans(tables)),
+        Query::Spans => Answer::Spans(crate::strangers::with_their_spans(tables)),
+        Query::Strangers => {
+            caller.require_admin()?;
+            Answer::Strangers(crate::strangers::names(tables))
+        }
         Query::HeldBlocks { from } => Answer::HeldBlocks(view.held(keys::HELD_BLOCKS, from)?),
         Query::BorrowedRoots { from } => Answer::HeldBlocks(view.held(keys::BORROWED_ROOTS, from)?),
         Query::HeldRoots { from } => {

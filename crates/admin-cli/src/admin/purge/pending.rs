@@ -28,7 +28,8 @@ pub async fn all(hub: &HubClient, at_least: Position) -> Result<Vec<Pending>> {
         Some(_) => format!("{} (revoked, id {})", it.name, it.id),
         None => it.name.clone(),
     };
-    let machines = BTreeMap::from_iter(members.iter().map(|it| (it.id, label(it))));
+    let mut machines = BTreeMap::from_iter(members.iter().map(|it| (it.id, label(it))));
+    machines.extend(crate::admin::let_go::labels_of_strangers(hub, at_least).await);
     let describe = |PendingPurge { project, name, awaited }| Pending {
         id: project,
         name: name.to_string(),

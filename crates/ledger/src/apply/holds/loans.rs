@@ -61,6 +61,12 @@ impl<T: TablesMut> Step<'_, T> {
         for &former in formerly.iter().take(MAX_FORMER_IDS) {
             let is_own = member(self.tables, former)
                 .is_some_and(|it| it.revoked.is_some() && it.user == own.user);
+            // Nothing says whose it was. Its id is known only in the history that was lost.
+            if crate::strangers::name_of(self.tables, former).is_some()
+                && former != crate::strangers::UNKNOWN.0
+            {
+                self.tables.put_row(&keys::heir(former), &heir);
+            }
             if is_own {
                 self.tables.put_row(&keys::heir(former), &heir);
                 if self.tables.row(&keys::borrower(former)) != Some(true) {

@@ -207,3 +207,37 @@ fn z46_a_held_content_that_no_version_has_is_kept_unless_a_purge_has_let_go_of_i
     studio.keep(HUB, Keeping::GiveUp(C));
     assert_eq!(held(&studio), [0; 0]);
 }
+
+#[test]
+fn e40_a_workstation_of_a_lost_history_holds_until_it_has_joined_again_or_is_let_go_of() {
+    let (late, heir) = (MachineId(10), MachineId(11));
+    for joins_again in [true, false] {
+        let (mut studio, v1) = retaining();
+        let mut lost = studio.clone();
+        lost.manage(HUB, Action::Invite(invitation(2)));
+        lost.join(invitation(2).id, late, "late");
+        studio.commit(A, save_of(&v1, 4));
+        let show = studio.folder(A, FileId::ROOT, "show");
+        let clip = studio.create(A, show.id, "clip", 2);
+        studio.manage(HUB, Action::BeginRecovery);
+        register(&lost.tables).into_iter().for_each(|it| _ = studio.manage(HUB, Action::Heed(it)));
+        studio.manage(HUB, Action::AllowReservations);
+        [&clip, &show].into_iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+        studio.keep(HUB, Keeping::Purge { project: show.id, is_now: true });
+        studio.run_round();
+        studio.pass(30, &[]);
+        assert_eq!(studio.awaited(show.id), Some(vec![(late, Awaited::Unheard)]));
+        assert_eq!(studio.tenure(1), Tenure::Held(late));
+        if joins_again {
+            studio.manage(HUB, Action::Invite(invitation(3)));
+            studio.join(invitation(3).id, heir, "late");
+            studio.keep(heir, Keeping::TakeOverLoans(vec![late]));
+            assert_eq!(studio.spared(Sparing::Held), [2]);
+            studio.pass(1, &[]);
+            studio.renew(heir, &[]);
+        } else {
+            assert_eq!(studio.keep(HUB, Keeping::GiveUp(late)), Reply::Done);
+        }
+        assert_eq!((studio.spared(Sparing::Ended), studio.tenure(1)), (vec![2], Tenure::Due));
+    }
+}

@@ -80,3 +80,17 @@ fn e12_a_lost_version_is_named_and_sought_until_it_expires() {
     assert_eq!(studio.expire(), [1]);
     assert_eq!((studio.lacking(B), is_sought(&studio)), (vec![], false));
 }
+
+#[test]
+fn e12_a_lost_side_that_becomes_a_file_of_its_own_is_named_there() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, save_of(&v1, 2));
+    let file = studio.conflict(B, save_of(&v1, 3));
+    studio.lose_everything();
+    let kept = KeptSide { side: file.sides[0].op, file: FileId::new(9, 9), name: name("kept") };
+    studio.commit(A, resolve_of(&file, Keep::Both(vec![kept])));
+    let question = Query::Lacking { from: Cursor::default() };
+    let Ok(Answer::Lacking(page)) = studio.ask(A, question) else { panic!() };
+    let current = page.items.iter().filter(|it| it.is_current).map(|it| it.version.root.0[0]);
+    assert_eq!(current.sum::<u8>(), 2 + 3);
+}
