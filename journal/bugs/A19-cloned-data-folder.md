@@ -56,3 +56,16 @@ and is turned away while its machine has a reservation with a later one (`hub-ap
 **Cost.** One synced file for each `reserve`. A disk that is put back stays offline, with its saves queued, until its later reservations end or are broken.
 
 **Left.** A whole copy from after the grant is a reboot in all that it can say. Reservations from an earlier release have no token. If the file cannot be written, the request goes with the last token, and the log says so.
+
+## A copy from after the grant
+
+**Found by** an independent test of release 1. A `cp -a` of the data folder, run at the same path, committed in the original's reservation.
+
+**Fix.** The argument above holds only for an image of the disk. The token's file now names its own inode and birth, as the anchor does, so a copy of the folder has no token and is kept out.
+A file of release 1 is believed, and rewritten at the first start.
+
+**Test.** `copies::a19_a_copy_of_a_folder_from_after_*`.
+
+**Cost.** A data folder that is restored from a backup, or moved to another disk, stays offline until its reservations end or are broken.
+
+**Left.** An image of the whole disk from after the grant is still a reboot in all that it can say. So is a copy that was made under release 1.

@@ -42,3 +42,24 @@ An office hears of about 16 wanted blocks every 0.6 s, drawn at random, so a lar
 
 **Left.** A copy that has every stamp and is put back under a living hub is no setback, and only reads and `admin verify` find its gaps.
 A lost commit before its workstation's last 10,000 is told of but not recovered, since nothing else has its name or key.
+
+## A copy under a running hub, and a loss that changes file
+
+**Found by** an independent test of release 1. A copy that was made file by file had the last stamp and not the last blocks, and `sync --archived` exited 0.
+It also did once a resolve or a snapshot's restore had given a lacking version to another file.
+
+| Option | Verdict |
+|---|---|
+| Each start of a store is a setback | Hours of lookups at every restart of a large studio |
+| Each stamp lists its latest blocks | A sample. If a hundredth of the folders was copied early, 64 blocks find it half of the time, and a purge raises false alarms |
+| `sync --archived` looks for every file under its path | At the top of the drive, that is the whole bucket |
+| It looks for its own saves under the path, once after each break in the store's reach | Chosen. The author gives the confirmation, and has the copies that mend it |
+
+**Fix.** `workstation/src/publish/doubts.rs`. For the second fault, the ledger records a shortfall for each new version with a lacking root, and `sync --archived` also compares the files under its path with all lacking roots.
+
+**Tests.** `salvage::blocks::e12_sync_archived_*`, and `e12_a_lost_side_*` in the ledger.
+
+**Cost.** The first `sync --archived` after a start, or after the store was out of reach, looks up every block of that workstation's remembered saves under the path, and needs the store.
+Each one reads through the remembered saves. Each commit makes one more lookup of a row. None of this was timed.
+
+**Left.** A colleague's `sync --archived` does not look for the author's saves. A bucket that is swapped with no break in reach is still found only by reads, the collector and `admin verify`.

@@ -22,3 +22,25 @@ Renewals alone could not keep it fresh: an idle studio sends none, and their tim
 
 **Left.** A disk that is put back, and edited on within its anchor's week, can stay offline until that version has expired. The hub has moved the hold on, for the disk's later self.
 A draft that was open, or a save that was queued and never sent, when the backup was made is not checked.
+
+## An image within its week
+
+**Found by** an independent test of release 1. An image was put back on the day of its making, and an offline append to a previewed take was accepted. Ten days later its base had been collected.
+
+| Option | Verdict |
+|---|---|
+| Offline, edit only files that are wholly cached | It refuses an artist's edit on every trip, for the sake of a rare fault |
+| Have the workstation report an earlier time | Purges go by the same time, so each would wait a week |
+| Let expiry count each hold from a week before its last renewal | Chosen. An anchor holds for a week, so the disk's later self cannot have renewed after that |
+
+**Fix.** `with_images` in `ledger/src/tenure.rs`, from the ninth edition. A purge does not wait that week. Instead, after each start a copy by reference needs the hub to have been heard once, or all of the bytes (`holds/gate.rs`).
+That also ends E4's copy from a project that 990f25c7 had purged.
+
+A backup, or a rename over another file, also refers to blocks, and passed no gate. Its queue never drained. It has no bytes of its own, so it is now set aside once nobody has the blocks, and its author is told (`must_not_wait`).
+
+**Test.** `keeping::pending::e19_*` in the ledger.
+
+**Cost.** An absent workstation also holds what was replaced in its last week online. For a running one that adds at most the four hours between renewals, as every retention keeps a week.
+After a start with no hub, `cp` of a file that is not all there gives EIO.
+
+**Left.** A running virtual machine that is put back with its memory has had no start, so its copy from a project that was purged meanwhile is not refused. Nothing keeps a wholly cached base in the cache until its edit commits.

@@ -204,3 +204,23 @@ async fn a19_a_copy_from_before_a_reservation_is_kept_out_whatever_its_hardware_
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_of_a_folder_from_after_a_reservation_is_kept_out_too() {
+    let rig = Rig::start(1).await;
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let (scope, term) = (make_project(&original, "film").await, Duration::from_secs(3600));
+    let asking = vec![submission(|_| Change::Reserve { scope, term }).1];
+    original.submit(asking, Position::default()).await.unwrap();
+    drop(original);
+    let (file, token) = (enrolment.folder.join("reserved"), enrolment.token());
+    // As release 1 wrote it.
+    std::fs::write(&file, rushes_format::codec::encode(&token)).unwrap();
+    assert_eq!(attach_with(&rig, &enrolment, enrolment.token()).await, Ok(()));
+
+    let folder = TempDir::new().unwrap();
+    std::fs::copy(file, folder.path().join("reserved")).unwrap();
+    let copy = Enrolment { folder: folder.path().into(), ..enrolment.clone() };
+    assert_eq!(attach_with(&rig, &enrolment, copy.token()).await, Err(HubError::HeldElsewhere));
+    assert_eq!(enrolment.token(), token);
+}
