@@ -282,6 +282,23 @@ fn a_recording_is_followed_through_renames_by_either_side() {
 }
 
 #[test]
+fn y3_one_that_is_deleted_all_the_same_comes_back_and_goes_on_to_its_end() {
+    let (_studio, a, b) = live_pair();
+    a.sync();
+    let before = jiff::Timestamp::now().to_string();
+    let mut feed = Feed::start(&a, &b);
+    b.rushes(&["restore", "film/ingest/today", "--at", &before]);
+    assert!(!b.path(FEED).exists());
+    feed.add(MIB);
+    wait_until("it is back", || b.path(FEED).exists());
+    feed.add(MIB);
+    feed.close();
+    converge(&a, &b);
+    assert!(b.read(FEED) == feed.written);
+    assert_eq!(b.conflicts()[0]["sides"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn only_new_files_under_their_own_names_in_live_folders_show_early() {
     let (_studio, a, b) = live_pair();
     share(&a, &b, ["film/ingest/old.mxf", "film/once/notes"]);

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use rushes_lab::load::save::close;
 
@@ -95,6 +96,21 @@ fn edit_through_a_mapping(author: &Workstation, bytes: &[u8], meanwhile: impl Fn
 #[test]
 fn w87_a_mapped_edit_that_is_larger_than_the_disk_keeps_every_store() {
     let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let graded = random_bytes(2, 2 * DISK_BYTES);
+    a.write(MOVIE, "");
+    File::options().write(true).open(a.path(MOVIE)).unwrap().set_len(2 * DISK_BYTES).unwrap();
+    a.sync();
+    edit_through_a_mapping(&a, &graded, || ());
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert!(b.read(MOVIE) == graded);
+}
+
+#[test]
+fn w87_so_does_one_on_a_disk_that_gives_scattered_writes_more_room() {
+    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    let options = "remount,huge=within_size";
+    succeed(Command::new("mount").args(["-o", options]).arg(a.data.parent().unwrap()));
     let graded = random_bytes(2, 2 * DISK_BYTES);
     a.write(MOVIE, "");
     File::options().write(true).open(a.path(MOVIE)).unwrap().set_len(2 * DISK_BYTES).unwrap();
