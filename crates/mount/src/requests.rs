@@ -572,7 +572,8 @@ impl Filesystem for Requests {
             if written.is_err() {
                 volume.note_moved_end(inode);
             }
-            let is_logged = written.is_ok() && volume.follow_write_to_log(handle, data);
+            let commit =
+                written.ok().and_then(|_| volume.follow_write_to_log(handle, offset, data));
             if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
                 start(async move {
                     let _not_leaving = not_leaving;
@@ -585,9 +586,10 @@ impl Filesystem for Requests {
                 start(async move {
                     answer!(reply, volume.commit_if_last_write_back(handle).await, () => reply.written(len))
                 });
-            } else if let Some(sender) = sender.filter(|_| is_logged) {
+            } else if let Some((sender, frame)) = sender.zip(commit) {
                 start(async move {
-                    let saved = volume.confirmed(sender, volume.save_logged_commit(handle)).await;
+                    let saved =
+                        volume.confirmed(sender, volume.save_logged_commit(handle, frame)).await;
                     answer!(reply, saved, () => reply.written(len))
                 });
             } else if let Some(sender) =

@@ -43,10 +43,8 @@ struct Database {
     draft: DraftId,
     progress: tokio::sync::Mutex<Progress>,
     is_save_due: AtomicBool,
-    /// The last write to its log was one.
-    has_commit_header: AtomicBool,
-    /// The last commit in its log that a write has waited for.
-    confirmed: Mutex<Option<Journalled>>,
+    /// Where the last write to its log was, if that was the header of a commit.
+    commit_header: Mutex<Option<u64>>,
     connections: Mutex<Connections>,
 }
 
@@ -121,10 +119,8 @@ impl Volume {
         };
         let database =
             self.databases.get(node).filter(|it| it.draft == draft).unwrap_or_else(|| {
-                let (progress, is_save_due, has_commit_header, confirmed, connections) =
-                    Default::default();
-                Database { draft, progress, is_save_due, has_commit_header, confirmed, connections }
-                    .into()
+                let (progress, is_save_due, commit_header, connections) = Default::default();
+                Database { draft, progress, is_save_due, commit_header, connections }.into()
             });
         self.databases.open.lock().insert(node, database.clone());
         let Some(writer) = &handle.writer else { return Ok(()) };
@@ -244,21 +240,26 @@ impl Volume {
     }
 
     /// After any write, as a connection with `locking_mode=EXCLUSIVE` has no `-shm` file to lock.
-    /// Returns whether [`Self::save_logged_commit`] must come before the answer.
-    pub fn follow_write_to_log(self: &Arc<Self>, file: FileHandle, data: &[u8]) -> bool {
-        let Ok(file) = self.handle(file) else { return false };
+    /// Returns the frame to give [`Self::save_logged_commit`], if that must come before the answer.
+    pub fn follow_write_to_log(
+        self: &Arc<Self>,
+        file: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> Option<u64> {
+        let file = self.handle(file).ok()?;
         let is_journal = file.writer.as_ref().is_some_and(|it| it.draft.as_journal.lock().has_name);
         let database = is_journal.then(|| self.database_with_journal(file.node, 1)).flatten();
         if !self.waits_for_commits() {
             // The next start applies it, if this process dies before the save.
             database.and(file.writer.as_ref()).inspect(|it| it.draft.bytes.spool_held());
             self.save_soon(database);
-            return false;
+            return None;
         }
-        database.and_then(|it| self.databases.get(it)).is_some_and(|it| {
-            let is_header = is_commit_header(data);
-            it.has_commit_header.swap(is_header, Ordering::Relaxed) || is_header
-        })
+        let header = is_commit_header(data).then_some(offset);
+        let earlier =
+            std::mem::replace(&mut *self.databases.get(database?)?.commit_header.lock(), header);
+        header.or(earlier)
     }
 
     /// Before what may be a log is emptied, or gets a header with a new salt. Its commits are then only
@@ -280,16 +281,16 @@ impl Volume {
     }
 
     /// The write may have completed a commit. Unless that is synced, no later call could fail it.
-    pub async fn save_logged_commit(&self, log: FileHandle) -> Result<()> {
+    pub async fn save_logged_commit(&self, log: FileHandle, frame: u64) -> Result<()> {
         let log = self.handle(log)?;
         let Some(node) = self.database_with_journal(log.node, 1) else { return Ok(()) };
         let Some(database) = self.databases.get(node) else { return Ok(()) };
         let mut progress = database.progress.lock().await;
         let adds = self.moment(node, &mut progress).await?.adds;
-        let is_new = matches!(adds, Journalled::Commits(_))
-            && database.confirmed.lock().replace(adds) != Some(adds);
+        // It may have been saved already: a commit that is tried again writes the very same frames.
+        let is_complete = progress.log_position(adds).is_some_and(|it| it.offset == frame);
         drop(progress);
-        if is_new { self.save_commits(node, Some(log.opener)).await } else { Ok(()) }
+        if is_complete { self.save_commits(node, Some(log.opener)).await } else { Ok(()) }
     }
 
     /// A writing transaction has ended, in a database whose `-shm` file this is.

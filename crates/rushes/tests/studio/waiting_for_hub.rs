@@ -245,6 +245,24 @@ fn f6_a_save_that_is_held_fails_and_stays_queued() {
 }
 
 #[test]
+fn z74_so_does_a_logged_commit_however_often_it_is_tried() {
+    let (_studio, a, b) = pair("saves");
+    let reserve = format!("{RUSHES} reserve {} --for 1h >&2", b.path("p").display());
+    let said = a.shell(&format!(
+        "python3 - <<'END'
+import os, sqlite3
+db = sqlite3.connect('p/db', isolation_level=None)
+db.executescript('pragma journal_mode=wal; pragma synchronous=normal; create table t (it)')
+assert os.system('{reserve}') == 0
+for _ in range(3):
+    try: db.execute('insert into t values (7)'); print('committed')
+    except sqlite3.Error: print('failed')
+END"
+    ));
+    assert_eq!(said, "failed\n".repeat(3));
+}
+
+#[test]
 fn f7_w85_no_path_leads_through_a_name_that_has_been_replaced() {
     let (studio, a, b) = pair("all");
     b.shell("cd p; mkdir 1 2; printf one > 1/f; printf second > 2/f; ln -s 1 latest");
