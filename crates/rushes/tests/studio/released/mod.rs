@@ -94,6 +94,11 @@ fn studio_from(archive: &str, spec: &Spec) -> Studio {
         node["address"] = released["nodes"][index]["address"].clone();
     }
     fs::write(studio.dir().join("lab.json"), plan.to_string()).unwrap();
+    // A folder that a numbered release has run is converted only when that is asked for.
+    for node in studio.state().unwrap().nodes.iter().filter(|it| it.data.join("release").exists()) {
+        let release = rushes_release::number().to_string();
+        succeed(rushes(&["use-release", &release, "--data"]).arg(&node.data));
+    }
     studio
 }
 
