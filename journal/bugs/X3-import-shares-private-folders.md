@@ -20,3 +20,6 @@
 **Since.** Those folders and lists are [named in the report](../catching-up.md#owners-and-rights), and a source that the importer owns counts as asked for.
 
 **Test.** `x3_*` in `studio/import.rs`.
+
+**Since release 2,** owning the source no longer counts as asking. An independent test showed that a viewer read a source of mode 700, and one below another user's closed folder, and that the test above had been weakened to allow the first.
+Both are now refused before anything is copied. The importer's own closed folders above the source do not count, or no import from a home folder would work, and nor does anything above its file system's mount point. The test has its old strength back.

@@ -52,7 +52,7 @@ def kill_imports(binary: str, top: Path, files: int, chance: random.Random) -> N
     for number in range(9):
         write(source / f"{number}/anchor", b"stays")
         write(source / f"desk/f{number}", b"first")
-    command = [binary, "import", str(source), str(show)]
+    command = [binary, "import", "--confirm-deletions", str(source), str(show)]
     began = time.monotonic()
     run(*command)
     span, edits, killed = time.monotonic() - began, {}, 0

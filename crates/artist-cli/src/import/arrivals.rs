@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
 use std::thread;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use rushes_drive::Replacing;
 use rushes_ledger::{Name, OpId};
 use rushes_programs::sqlite::JOURNAL_SUFFIXES;
 use rushes_workstation::control::{Command, Holding, Naming};
@@ -16,7 +17,7 @@ use rustix::process::geteuid;
 use walkdir::WalkDir;
 
 use super::attributes::Attributes;
-use super::file::{Copied, FileImport, Way, hidden_path};
+use super::file::{Copied, FileImport, Way};
 use super::memory::Brought;
 use super::sorting::Level;
 use super::survey::Survey;
@@ -98,36 +99,19 @@ impl Importer {
             return Ok(named);
         }
         self.confirm(named)?;
-        let (untrue, markers): (Vec<_>, _) =
-            markers.into_iter().partition(|it| self.is_untrue(&it.source));
-        for marker in untrue {
-            let problem = anyhow!("it would say that its folder has arrived, and part has not");
-            self.or_problem::<()>(&marker.source, Err(problem));
-        }
-        let copied = self.copy(markers)?;
+        let truths = Vec::from_iter(markers.iter().map(|it| self.require_true(it)));
+        let markers = markers.into_iter().zip(truths);
+        let markers =
+            markers.filter_map(|(it, truth)| self.or_problem(&it.source, truth).map(|()| it));
+        let copied = self.copy(markers.collect())?;
         self.wait_for_store()?;
         self.name(copied)
-    }
-
-    fn is_untrue(&self, marker: &Path) -> bool {
-        let name = |path: &Path| Name::new(path.file_name()?.as_bytes()).ok();
-        let is_in_manifests =
-            marker.parent().and_then(name).is_some_and(|it| rushes_drive::holds_manifests(&it));
-        let folder = marker.ancestors().nth(1 + usize::from(is_in_manifests)).unwrap_or(marker);
-        name(marker).is_some_and(|it| self.settings.is_marker(&it))
-            && self
-                .summary
-                .lock()
-                .expect("no worker panicked")
-                .problems
-                .iter()
-                .any(|it| Path::new(&it.path).starts_with(&*folder.to_string_lossy()))
     }
 
     /// For copies that are committed. Returns those that have been verified and named.
     fn name(&self, batch: Vec<Copied>) -> Result<Vec<Named>> {
         let copies =
-            self.holdings(&Vec::from_iter(batch.iter().map(|it| hidden_path(&it.file.path))))?;
+            self.holdings(&Vec::from_iter(batch.iter().map(|it| it.file.hidden_path())))?;
         let batch = Vec::from_iter(batch.into_iter().zip(copies).map(|(copied, copy)| {
             let brought = copied.brought(copy.and_then(|it| it.content));
             self.memory().edit(&copied.file.path).intended = Some(brought.clone().into());
@@ -143,7 +127,7 @@ impl Importer {
                 .and_then(|()| file.name());
             if named.is_err() {
                 self.memory().edit(&file.path).intended = None;
-                fs::remove_file(hidden_path(&file.destination)).ok();
+                fs::remove_file(file.hidden_destination()).ok();
             }
             self.or_problem(&file.source, named).map(|()| (copied.file, brought))
         }));
@@ -181,22 +165,24 @@ impl Importer {
     /// The mount has rules of its own for the other names.
     fn is_plain(&self, file: &FileImport) -> bool {
         let name = file.path.file_name().unwrap_or_default().as_bytes();
-        matches!(file.way, Way::New)
+        file.way.is_new()
             && (1..=Naming::MAX_BYTES).contains(&file.len())
             && !JOURNAL_SUFFIXES.iter().any(|it| name.ends_with(it))
             && Name::new(name)
                 .is_ok_and(|it| !self.settings.is_lock(&it) && !self.settings.is_marker(&it))
     }
 
-    /// Tells the workstation what the copy's rename is built on.
+    /// Tells the workstation what the copy held when it was verified, and what its rename is built on.
     fn order(&self, file: &FileImport, brought: &Brought) -> Result<()> {
-        let copy = self.session.at(&hidden_path(&file.destination));
+        let copy = self.session.at(&file.hidden_destination());
+        let content = brought.content.context("its copy has been changed or deleted")?;
+        let order = |replacing| copy.call(Command::Order { content, replacing });
         let known = match &file.way {
-            Way::New => return Ok(()),
-            Way::Overwriting => return copy.call(Command::Overwrite),
+            Way::New => return order(Replacing::Nothing),
+            Way::Overwriting => return order(Replacing::Unread),
             way => way.known(),
         };
-        let drive = self.holdings(std::slice::from_ref(&file.path))?.pop().flatten();
+        let drive = self.holding(&file.path)?;
         let base = match (known, &drive) {
             (_, Some(drive)) if drive.content.is_some() && drive.content == brought.content => {
                 drive.version
@@ -209,7 +195,7 @@ impl Importer {
             let (drives, now) = (Attributes::of(&file.destination, &there)?, &brought.attributes);
             self.merged(&file.path, &known.attributes, now, &drives).give_to(&copy.path, now)?;
         }
-        copy.call(Command::Replace(base))
+        order(Replacing::Version(base))
     }
 
     /// Waits until all that has been written is archived, and counts the files that kept their names.
@@ -218,7 +204,7 @@ impl Importer {
         let holdings = self.holdings(&Vec::from_iter(named.iter().map(|it| it.0.path.clone())))?;
         for ((file, brought), drive) in named.into_iter().zip(holdings) {
             let is_conflicted = drive.as_ref().is_some_and(|it| it.is_conflicted);
-            let is_there = self.conclude(&file.path, brought, drive.as_ref()) || file.is_there();
+            let is_there = self.conclude(&file.path, brought, drive.as_ref());
             if is_conflicted {
                 self.note_conflict(&file.path);
             } else if is_there && matches!(file.way, Way::Back(_)) {
@@ -240,14 +226,16 @@ impl Importer {
     }
 
     /// The hub has decided the copy's rename, if there was one. Returns whether the name has its content.
-    /// Otherwise that is in the name's conflict or its history, if the copy has gone.
+    /// Otherwise it is remembered only as a side of the name's conflict.
     fn conclude(&self, path: &Path, brought: Brought, drive: Option<&Holding>) -> bool {
         let held = drive.filter(|it| it.content.is_some() && it.content == brought.content);
-        let copy = || self.in_drive(&hidden_path(path));
-        match held {
-            Some(held) => self.memory().settle(path, Brought { version: held.version, ..brought }),
-            None if drive.is_some() && copy().is_none() => self.memory().settle(path, brought),
-            None => self.memory().edit(path).intended = None,
+        let has_copy = || self.in_drive(&self.hidden.path_for(path)).is_some();
+        match (held, drive) {
+            (Some(held), _) => self.memory().settle(path, brought.held_as(held)),
+            (None, Some(drive)) if drive.is_conflicted && !has_copy() => {
+                self.memory().settle(path, Brought { file: Some(drive.file), ..brought })
+            }
+            _ => self.memory().edit(path).intended = None,
         }
         held.is_some()
     }
@@ -260,8 +248,9 @@ impl Importer {
             if let Some(drive) = drive.filter(|_| file.is_there())
                 && let Ok(attributes) = Attributes::of(&file.source, &file.found)
             {
-                let brought = file.brought(attributes, None, drive.content);
-                self.memory().settle(&file.path, Brought { version: drive.version, ..brought });
+                let hash = file.is_fresh.then(|| file.hash_at(&file.destination).ok()).flatten();
+                let brought = file.brought(attributes, hash, drive.content);
+                self.memory().settle(&file.path, brought.held_as(&drive));
             }
         }
         Ok(())
@@ -286,7 +275,7 @@ impl Importer {
             let drive = drive.filter(|it| it.content == brought.content);
             self.conclude(path, brought, drive.as_ref());
         }
-        self.conclude_moves();
+        self.conclude_moves()?;
         self.remove_copies(|path| !survey.found.contains_key(path));
         self.memory().save()
     }
@@ -296,7 +285,7 @@ impl Importer {
         let mut memory = self.memory();
         let left = memory.rows().iter().filter(|(path, it)| it.is_copying && is_unwanted(path));
         for path in Vec::from_iter(left.map(|(path, _)| path.clone())) {
-            let removed = self.in_drive(&hidden_path(&path)).map(fs::remove_file);
+            let removed = self.in_drive(&self.hidden.path_for(&path)).map(fs::remove_file);
             memory.edit(&path).is_copying = removed.is_some_and(|it| it.is_err());
         }
     }

@@ -1,6 +1,6 @@
-//! What has left its path at the source since the last import: it is moved in the drive, or trashed.
+//! What has gone from the source since the last import. It is named, and trashed only when asked.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
@@ -9,16 +9,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 use rushes_ledger::{Case, Name, OpId};
 use rushes_workstation::control::Command;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use super::memory::{Identity, Memory, Row, Stamp, rebased};
-use super::summary::NotTrashed;
+use super::memory::{Memory, Stamp};
+use super::summary::{GONE, NotTrashed};
 use super::survey::Survey;
 use super::{Importer, chunks_for_requests};
 
 impl Importer {
     /// Only the source's own word counts: a path that cannot be looked at has not gone.
-    fn has_gone(&self, survey: &Survey, path: &Path, was: &Stamp) -> bool {
+    pub(super) fn has_gone(&self, survey: &Survey, path: &Path, was: &Stamp) -> bool {
         survey.found.get(path).is_none_or(|it| it.is_folder() != was.is_folder())
             && match fs::symlink_metadata(self.source.join(path)) {
                 Ok(found) => found.is_dir() != was.is_folder(),
@@ -28,29 +27,33 @@ impl Importer {
             }
     }
 
-    fn gone(&self, survey: &Survey) -> Vec<(PathBuf, Stamp)> {
+    pub(super) fn gone(&self, survey: &Survey) -> Vec<(PathBuf, Stamp)> {
         let memory = self.memory();
         let all = memory.rows().iter().filter_map(|(path, it)| Some((path, it.brought.as_ref()?)));
         let gone = all.filter(|(path, it)| self.has_gone(survey, path, &it.stamp));
         gone.map(|(path, it)| (path.clone(), it.stamp)).collect()
     }
 
-    /// With no birth time, the top folders of two volumes can look alike. So some file must be as it was.
-    pub(super) fn forget_another_volume(&self, survey: &Survey) -> Result<()> {
+    /// Another disk at the same place is a first import. With no birth time, the top folders of two
+    /// can look alike, so some file must be as it was.
+    pub(super) fn forget_other_volumes(&self, survey: &Survey) -> Result<()> {
         let likeness =
             |it: &Stamp| (!it.is_folder()).then_some((it.identity.inode, it.len, it.modified));
         let mut memory = self.memory();
-        if survey.found.get(Path::new("")).is_none_or(|it| it.identity.born_ns > 0) {
-            return Ok(());
-        }
-        let found = HashSet::<_>::from_iter(survey.found.values().filter_map(likeness));
-        let known = memory.rows().values().filter_map(|it| likeness(&it.brought.as_ref()?.stamp));
-        let known = HashSet::from_iter(known);
-        if !known.is_empty() && !found.is_empty() && known.is_disjoint(&found) {
-            Vec::from_iter(memory.rows().keys().cloned())
-                .iter()
-                .for_each(|it| drop(memory.forget(it)));
-            memory.has_namesake = true;
+        for top in &survey.volumes {
+            let Some(identity) = survey.found.get(top).map(|it| it.identity) else { continue };
+            let brought = || memory.under(top).filter_map(|(_, it)| it.brought.as_ref());
+            if identity.born_ns > 0 && brought().any(|it| it.folder == identity) {
+                continue;
+            }
+            let known = HashSet::<_>::from_iter(brought().filter_map(|it| likeness(&it.stamp)));
+            let found = survey.under(top).filter_map(|(_, it)| likeness(it));
+            let found = HashSet::from_iter(found);
+            if !known.is_empty() && !found.is_empty() && known.is_disjoint(&found) {
+                let paths = Vec::from_iter(memory.under(top).map(|(path, _)| path.clone()));
+                paths.iter().for_each(|it| drop(memory.forget(it)));
+                memory.has_namesake |= top.as_os_str().is_empty();
+            }
         }
         memory.save()
     }
@@ -78,174 +81,107 @@ impl Importer {
         }
     }
 
-    /// A move takes the drive's edits and history along. One that fails is left to be a copy and a deletion.
-    pub(super) fn follow_moves(&self, survey: &Survey) -> Result<()> {
-        let gone = self.gone(survey).into_iter();
-        let mut gone = HashMap::<_, _>::from_iter(gone.map(|(path, it)| (it.identity.inode, path)));
-        let mut sent = Vec::new();
-        for (to, stamp) in &survey.found {
-            let Some(from) = gone.get(&stamp.identity.inode).cloned() else { continue };
-            let was = self.memory().brought(&from).map(|it| it.stamp);
-            if !was.is_some_and(|it| self.has_gone(survey, &from, &it))
-                || !is_move(&self.memory(), survey, &from, to)
-            {
-                continue;
-            }
-            let folder = survey.found[to.parent().unwrap_or(to)].identity;
-            self.memory().edit(&from).moving_to = Some((to.into(), folder));
-            self.memory().save()?;
-            let moved = self.rename(&from, to);
-            let mut memory = self.memory();
-            memory.edit(&from).moving_to = None;
-            let Ok(was_there) = moved else { continue };
-            memory.move_rows(&from, to, folder);
-            let under =
-                memory.under(to).filter_map(|(path, it)| Some((it.brought.as_ref()?, path)));
-            gone.extend(under.map(|(it, path)| (it.stamp.identity.inode, path.clone())));
-            sent.extend(was_there.then_some((from, to)));
-        }
-        self.memory().save()?;
-        if !sent.is_empty() {
-            self.wait_for_store()?;
-        }
-        for (from, to) in sent.into_iter().rev() {
-            if self.in_drive(&from).is_none() || self.is_respelt(&from, to) {
-                self.tally(|summary| summary.moved += 1);
-            } else if self.in_drive(to).is_none() {
-                // The hub has refused it. No folder is like this one, so it is trashed only if asked.
-                self.memory().move_rows(to, &from, Identity::default());
-            } else {
-                let both = anyhow!(
-                    "the drive was changed while it was being moved there; look at both names"
-                );
-                self.or_problem::<()>(&self.source.join(to), Err(both));
-            }
-        }
-        self.memory().save()
-    }
-
-    /// For the move that a stopped run was making.
-    pub(super) fn conclude_moves(&self) {
-        let mut memory = self.memory();
-        let moving = memory
-            .rows()
-            .iter()
-            .filter_map(|(path, it)| Some((path.clone(), it.moving_to.clone()?)));
-        for (from, (to, folder)) in Vec::from_iter(moving) {
-            memory.edit(&from).moving_to = None;
-            if self.in_drive(&from).is_none() && self.in_drive(to.as_ref()).is_some() {
-                memory.move_rows(&from, to.as_ref(), folder);
-            }
-        }
-    }
-
-    fn is_respelt(&self, from: &Path, to: &Path) -> bool {
-        let Some(folder) = from.parent().filter(|it| Some(*it) == to.parent()) else {
-            return false;
-        };
-        let case = self.case_in(folder);
-        let key = |path: &Path| Some(Name::new(path.file_name()?.as_bytes()).ok()?.key_as(case));
-        key(from) == key(to)
-    }
-
-    /// Returns whether the drive had anything at `from`.
-    fn rename(&self, from: &Path, to: &Path) -> Result<bool> {
-        let Some(old) = self.in_drive(from) else { return Ok(false) };
-        self.make_way_for(to)?;
-        let flags =
-            if self.is_respelt(from, to) { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
-        renameat_with(CWD, old, CWD, self.session.path.join(to), flags)?;
-        Ok(true)
-    }
-
     pub(super) fn follow_deletions(&self, survey: &Survey) -> Result<()> {
         self.forget_respelt(survey);
         let (folders, files): (Vec<_>, _) =
             self.gone(survey).into_iter().partition(|it| it.1.is_folder());
+        let [folders, files] =
+            [folders, files].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
         if self.options.keep_deleted {
-            folders.iter().chain(&files).for_each(|(path, _)| drop(self.memory().forget(path)));
-            return self.memory().save();
-        }
-        let doubt_of = |path: &Path| {
-            let doubt = survey.doubt_of(path.parent()?, self.memory().brought(path)?.folder);
-            doubt.filter(|_| !self.options.confirm_deletions)
-        };
-        let (mut deleted, mut doubted) = (Vec::new(), BTreeMap::<_, u64>::new());
-        for (path, _) in files {
-            let Some(doubt) = doubt_of(&path) else {
-                deleted.push(path);
-                continue;
-            };
-            let missing = path.ancestors().skip(1).take_while(|it| !survey.found.contains_key(*it));
-            let folder = self.source.join(missing.last().or(path.parent()).unwrap_or(&path));
-            *doubted.entry((folder, doubt)).or_default() +=
-                u64::from(self.in_drive(&path).is_some());
-        }
-        for ((folder, reason), files) in doubted.into_iter().filter(|it| it.1 > 0) {
-            let kept = NotTrashed { path: folder.to_string_lossy().into(), reason, files };
-            self.tally(|summary| summary.not_trashed.push(kept));
-        }
-        for paths in chunks_for_requests(&deleted) {
-            self.trash(paths)?;
-        }
-        if !deleted.is_empty() {
-            self.wait_for_store()?;
-        }
-        for (path, _) in folders.iter().rev() {
-            let top = path.ancestors().take_while(|it| !survey.found.contains_key(*it)).last();
-            if doubt_of(top.unwrap_or(path)).is_none() && !holds_any(&self.memory(), path) {
-                // It stays if the drive has put anything in it.
-                self.in_drive(path).map(fs::remove_dir);
-                self.memory().forget(path);
-            }
+            folders.iter().chain(&files).for_each(|path| drop(self.memory().forget(path)));
+        } else if self.options.confirm_deletions {
+            self.trash_all(&files, &folders)?;
+        } else {
+            self.name_gone(survey, &files)?;
         }
         self.memory().save()
     }
 
+    fn name_gone(&self, survey: &Survey, files: &[PathBuf]) -> Result<()> {
+        let mut kept = BTreeMap::<_, u64>::new();
+        for (path, drive) in files.iter().zip(self.holdings(files)?) {
+            let Some(brought) = self.memory().brought(path).cloned() else { continue };
+            self.memory().edit(path).has_left = true;
+            if drive.is_none() {
+                continue;
+            }
+            if drive.is_some_and(|it| it.is_conflicted) {
+                self.note_conflict(path);
+            }
+            self.or_problem(&self.source.join(path), self.require_harmless_if_kept(path));
+            let folder = path.parent().unwrap_or(path);
+            let missing = folder.ancestors().take_while(|it| !survey.found.contains_key(*it));
+            let named = match survey.doubt_of(folder, brought.folder) {
+                Some(doubt) => (missing.last().unwrap_or(folder), doubt),
+                None => (path.as_path(), GONE),
+            };
+            *kept.entry(named).or_default() += 1;
+        }
+        for ((path, reason), files) in kept {
+            let path = self.source.join(path).to_string_lossy().into();
+            self.tally(|summary| summary.not_trashed.push(NotTrashed { path, reason, files }));
+        }
+        Ok(())
+    }
+
+    fn trash_all(&self, files: &[PathBuf], folders: &[PathBuf]) -> Result<()> {
+        for paths in chunks_for_requests(files) {
+            self.trash(paths)?;
+        }
+        if !files.is_empty() {
+            self.wait_for_store()?;
+        }
+        for path in folders.iter().rev() {
+            if !holds_any(&self.memory(), path) {
+                // It stays if the drive has put anything in it.
+                if self.is_brought_at(path, path)? {
+                    fs::remove_dir(self.session.path.join(path)).ok();
+                }
+                self.memory().forget(path);
+            }
+        }
+        Ok(())
+    }
+
     /// The hub judges each deletion by what was brought, so that of an edited file is a conflict.
     fn trash(&self, paths: &[PathBuf]) -> Result<()> {
-        let mut orders: Vec<(_, OpId)> = Vec::new();
+        let mut orders = Vec::new();
         for (path, drive) in paths.iter().zip(self.holdings(paths)?) {
             let Some(brought) = self.memory().brought(path).cloned() else { continue };
             let is_contested = self.memory().edit(path).is_contested;
             match drive {
                 Some(drive) if drive.is_conflicted => self.note_conflict(path),
-                Some(drive) if !is_contested => {
-                    orders.push((path.clone().into(), brought.base(Some(&drive))))
+                Some(drive) if !is_contested && brought.file == Some(drive.file) => {
+                    orders.push((path.clone(), brought.base(Some(&drive))))
                 }
                 _ => drop(self.memory().forget(path)),
             }
         }
-        let outcomes: Vec<Result<bool, String>> =
-            self.session.call(Command::Delete(orders.clone()))?;
-        for ((path, _), outcome) in orders.iter().zip(outcomes) {
-            let (path, source) = (Path::new(path), self.source.join(path));
-            let outcome = outcome.map_err(|it| anyhow!("it is deleted there, and not here: {it}"));
-            let Some(is_trashed) = self.or_problem(&source, outcome) else { continue };
-            if is_trashed {
-                self.memory().forget(path);
-                self.tally(|summary| summary.trashed += 1);
-            } else {
-                self.memory().edit(path).is_contested = true;
-                self.note_conflict(path);
-            }
+        for path in self.delete(orders)? {
+            self.memory().forget(&path);
+            self.tally(|summary| summary.trashed += 1);
         }
         Ok(())
     }
-}
 
-/// Whether `to` is new, and is what `from` was. With no birth time, the inode alone does not say so.
-fn is_move(memory: &Memory, survey: &Survey, from: &Path, to: &Path) -> bool {
-    let (Some(was), Some(now)) = (memory.brought(from), survey.found.get(to)) else { return false };
-    let is_unchanged_there = |(path, row): (&PathBuf, &Row)| {
-        let there = rebased(path, from, to);
-        let (was, now) = (row.brought.as_ref()?.stamp, survey.found.get(&there)?);
-        (!was.is_folder() && was.identity == now.identity && was.has_size_and_time_of(now))
-            .then_some(())
-    };
-    memory.brought(to).is_none()
-        && (was.stamp.identity, was.stamp.kind) == (now.identity, now.kind)
-        && (now.identity.born_ns > 0 || memory.under(from).find_map(is_unchanged_there).is_some())
+    /// Deletes those versions, reports each that stays, and returns the others' paths.
+    pub(super) fn delete(&self, versions: Vec<(PathBuf, OpId)>) -> Result<Vec<PathBuf>> {
+        let orders = versions.iter().map(|(path, version)| (path.into(), *version)).collect();
+        let outcomes: Vec<Result<bool, String>> = self.session.call(Command::Delete(orders))?;
+        let mut deleted = Vec::new();
+        for ((path, _), outcome) in versions.into_iter().zip(outcomes) {
+            let outcome = outcome.map_err(|it| anyhow!("it cannot be deleted in the drive: {it}"));
+            match self.or_problem(&self.source.join(&path), outcome) {
+                Some(true) => deleted.push(path),
+                Some(false) => {
+                    self.memory().edit(&path).is_contested = true;
+                    self.note_conflict(&path);
+                }
+                None => {}
+            }
+        }
+        Ok(deleted)
+    }
 }
 
 fn holds_any(memory: &Memory, folder: &Path) -> bool {

@@ -1,6 +1,6 @@
 //! One file's way into the drive: copied under a hidden name, then verified and named.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use blake3::{Hash, Hasher};
 use indicatif::ProgressBar;
+use rushes_drive::IMPORT_PREFIX;
 use rushes_ledger::OpId;
-use rushes_programs::sqlite::{JOURNAL_HEAD_BYTES, JOURNAL_SUFFIXES, is_journal_header};
 use rushes_workstation::control::Naming;
 use rustix::fs::{Advice, AtFlags, CWD, RenameFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::fs::{fadvise, renameat_with, utimensat};
@@ -34,7 +34,10 @@ pub struct FileImport {
     pub path: PathBuf,
     pub source: PathBuf,
     pub destination: PathBuf,
+    /// Its copy's, in the destination's folder.
+    pub hidden_name: String,
     pub found: Metadata,
+    pub is_fresh: bool,
     pub folder: Identity,
     pub way: Way,
 }
@@ -52,6 +55,10 @@ pub enum Way {
 }
 
 impl Way {
+    pub fn is_new(&self) -> bool {
+        matches!(self, Self::New)
+    }
+
     pub fn known(&self) -> Option<&Brought> {
         match self {
             Self::After(known) | Self::Back(known) => Some(known),
@@ -82,20 +89,29 @@ impl FileImport {
         }
     }
 
-    /// It reads the source only if that has been touched, and has kept its size.
-    pub fn has_bytes_of(&self, known: &Brought) -> Result<bool> {
-        let stamp = Stamp::of(&self.found);
-        if stamp == known.stamp || (stamp.kind, stamp.len) != (known.stamp.kind, known.stamp.len) {
-            return Ok(stamp == known.stamp);
-        }
-        let Some(hash) = known.hash else { return Ok(stamp.has_size_and_time_of(&known.stamp)) };
-        Ok(self.hash_source().context("it cannot be read")? == hash)
+    /// From the top of the source.
+    pub fn hidden_path(&self) -> PathBuf {
+        self.path.with_file_name(&self.hidden_name)
     }
 
-    fn hash_source(&self) -> io::Result<Hash> {
+    pub fn hidden_destination(&self) -> PathBuf {
+        self.destination.with_file_name(&self.hidden_name)
+    }
+
+    /// Reads both.
+    pub fn has_drives_bytes(&self) -> Result<bool> {
+        let drives = self.hash_at(&self.destination).context("the drive's cannot be read")?;
+        Ok(self.hash_source().context("it cannot be read")? == drives)
+    }
+
+    pub fn hash_source(&self) -> io::Result<Hash> {
+        self.hash_at(&self.source)
+    }
+
+    pub fn hash_at(&self, path: &Path) -> io::Result<Hash> {
         match self.found.is_symlink() {
-            true => Ok(blake3::hash(fs::read_link(&self.source)?.as_os_str().as_bytes())),
-            false => hash_of(File::open(&self.source)?),
+            true => Ok(blake3::hash(fs::read_link(path)?.as_os_str().as_bytes())),
+            false => hash_of(File::open(path)?),
         }
     }
 
@@ -124,30 +140,12 @@ impl FileImport {
     ) -> Brought {
         let version = self.way.known().map_or(OpId::NONE, |it| it.version);
         let (stamp, hash) = (Stamp::of(&self.found), hash.map(Into::into));
-        Brought { stamp, folder: self.folder, attributes, hash, content, version }
-    }
-
-    /// Whether it is one of SQLite's, and the drive has other bytes under its database's name.
-    pub fn is_journal_of_another_database(&self) -> bool {
-        let database_of = |journal: &Path| {
-            let path = journal.as_os_str().as_bytes();
-            let stem = JOURNAL_SUFFIXES.iter().find_map(|it| path.strip_suffix(*it))?;
-            Some(fs::metadata(OsStr::from_bytes(stem)).ok())
-        };
-        let Some((own, Some(there))) =
-            database_of(&self.source).zip(database_of(&self.destination))
-        else {
-            return false;
-        };
-        let mut head = [0; JOURNAL_HEAD_BYTES as usize];
-        !own.is_some_and(|it| looks_the_same(&it, &there))
-            && self.found.is_file()
-            && File::open(&self.source).and_then(|mut it| it.read_exact(&mut head)).is_ok()
-            && is_journal_header(&head)
+        let (was_fresh, file) = (self.is_fresh, self.way.known().and_then(|it| it.file));
+        Brought { stamp, was_fresh, folder: self.folder, attributes, hash, content, version, file }
     }
 
     pub fn copy(self, bar: &ProgressBar) -> Result<Copied> {
-        let hidden = hidden_path(&self.destination);
+        let hidden = self.hidden_destination();
         let attributes = Attributes::of(&self.source, &self.found)?;
         let left_over = || fs::symlink_metadata(&hidden).ok();
         if self.found.is_symlink() {
@@ -213,17 +211,32 @@ impl FileImport {
     }
 
     pub fn name(&self) -> Result<()> {
-        let flags =
-            if let Way::New = self.way { RenameFlags::NOREPLACE } else { RenameFlags::empty() };
-        renameat_with(CWD, hidden_path(&self.destination), CWD, &self.destination, flags)
+        let flags = if self.way.is_new() { RenameFlags::NOREPLACE } else { RenameFlags::empty() };
+        renameat_with(CWD, self.hidden_destination(), CWD, &self.destination, flags)
             .map_err(|errno| explained(errno.into()))
     }
 }
 
-/// The same on every run, and short enough whatever the file's own name.
-pub fn hidden_path(path: &Path) -> PathBuf {
-    let name = blake3::hash(path.file_name().unwrap_or_default().as_bytes());
-    path.with_file_name(format!(".rushes-import-{}", &name.to_hex()[..24]))
+/// Names for copies. They are the same on every run of one import, and no other import has them.
+pub struct HiddenNames(Hash);
+
+impl HiddenNames {
+    pub fn new(workstation: Hash, source: &Path, top: Identity) -> Self {
+        let [inode, born] = [top.inode, top.born_ns].map(u64::to_le_bytes);
+        let source = [&inode, &born, source.as_os_str().as_bytes()].concat();
+        Self(blake3::keyed_hash(workstation.as_bytes(), &source))
+    }
+
+    /// Short enough, whatever the file's own name.
+    pub fn name_for(&self, path: &Path) -> String {
+        let hash =
+            blake3::keyed_hash(self.0.as_bytes(), path.file_name().unwrap_or_default().as_bytes());
+        format!("{IMPORT_PREFIX}{}", &hash.to_hex()[..24])
+    }
+
+    pub fn path_for(&self, path: &Path) -> PathBuf {
+        path.with_file_name(self.name_for(path))
+    }
 }
 
 impl Copied {
@@ -234,7 +247,7 @@ impl Copied {
     /// Call it once the copy is committed, so that the bytes read back come from sealed blocks.
     pub fn verify(&self) -> Result<()> {
         if self.file.found.is_file() {
-            let copy = File::open(hidden_path(&self.file.destination))?;
+            let copy = File::open(self.file.hidden_destination())?;
             fadvise(&copy, 0, None, Advice::DontNeed)?;
             ensure!(
                 hash_of(&copy).context("it cannot be read back")? == self.hash,
@@ -246,7 +259,7 @@ impl Copied {
 
     pub fn naming(&self) -> Naming {
         let name = self.file.path.file_name().unwrap_or_default().into();
-        Naming { copy: hidden_path(&self.file.path).into(), name, hash: self.hash.into() }
+        Naming { copy: self.file.hidden_path().into(), name, hash: self.hash.into() }
     }
 
     /// Writes through a mapping, for one, leave the source's time as it was.
@@ -272,7 +285,7 @@ pub fn user_attributes(file: &File) -> impl Iterator<Item = OsString> {
     file.list_xattr().into_iter().flatten().filter(|name| name.as_bytes().starts_with(b"user."))
 }
 
-fn looks_the_same(a: &Metadata, b: &Metadata) -> bool {
+pub fn looks_the_same(a: &Metadata, b: &Metadata) -> bool {
     a.file_type() == b.file_type() && a.len() == b.len() && time_in_drive(a) == time_in_drive(b)
 }
 
@@ -289,7 +302,10 @@ pub fn explained(error: io::Error) -> anyhow::Error {
             anyhow!("its name is taken, perhaps by one that differs only in letter case; rename it")
         }
         ErrorKind::ResourceBusy => {
-            anyhow!("it is reserved, or has a conflict; see `rushes status`")
+            anyhow!("it is open to write here, is reserved, or has a conflict; see `rushes status`")
+        }
+        ErrorKind::StaleNetworkFileHandle => {
+            anyhow!("its copy was changed, or the mount restarted, before it had its name")
         }
         _ => error.into(),
     }

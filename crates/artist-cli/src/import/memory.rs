@@ -6,17 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, Metadata};
+use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use redb::{Database, DatabaseError, ReadableTable, TableDefinition};
 use rushes_format::codec;
-use rushes_ledger::OpId;
+use rushes_ledger::{FileId, OpId};
 use rushes_workstation::control::Holding;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 use super::attributes::Attributes;
 
@@ -24,6 +26,10 @@ const FOLDER: &str = "imports";
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows 1");
 /// Every row is in memory anyway.
 const CACHE_BYTES: usize = 16 << 20;
+const SECRET_FILE: &str = "secret";
+/// Linux dates only the first store to a mapped page, until it has written that page back. It does so
+/// within about half a minute. Coarse clocks hide a second change for less.
+const UNDATED_CHANGES: Duration = Duration::from_secs(120);
 
 /// Tells a file or folder at the source from another that takes its path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +58,7 @@ pub enum Kind {
     Symlink,
 }
 
-/// Any change to a file at the source changes this.
+/// A change to a file at the source changes this, unless it [is fresh](Self::is_fresh).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub identity: Identity,
@@ -82,6 +88,12 @@ impl Stamp {
         self.kind == Kind::Folder
     }
 
+    /// Whether the file has changed so lately that a further change might leave this as it is.
+    pub fn is_fresh(&self) -> bool {
+        let changed = UNIX_EPOCH + Duration::from_secs(self.changed.0.try_into().unwrap_or(0));
+        SystemTime::now().duration_since(changed).map_or(true, |age| age < UNDATED_CHANGES)
+    }
+
     pub fn has_size_and_time_of(&self, other: &Self) -> bool {
         (self.kind, self.len, self.modified) == (other.kind, other.len, other.modified)
     }
@@ -91,6 +103,9 @@ impl Stamp {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Brought {
     pub stamp: Stamp,
+    /// The stamp was fresh when it was taken, so it says nothing of the bytes.
+    #[serde(default)]
+    pub was_fresh: bool,
     /// The source's folder that it was last seen in.
     pub folder: Identity,
     pub attributes: Attributes,
@@ -102,11 +117,19 @@ pub struct Brought {
     pub content: Option<[u8; 32]>,
     /// The last version in the drive that is known to have come from the source.
     pub version: OpId,
+    /// What it is in the drive. Whatever else takes its path there is somebody's own.
+    #[serde(default)]
+    pub file: Option<FileId>,
 }
 
 impl Brought {
     pub fn is_held_by(&self, drive: &Holding) -> bool {
-        drive.version == self.version || (self.content.is_some() && drive.content == self.content)
+        let has_content = self.content.is_some() && drive.content == self.content;
+        self.file == Some(drive.file) && (drive.version == self.version || has_content)
+    }
+
+    pub fn held_as(self, drive: &Holding) -> Self {
+        Self { version: drive.version, file: Some(drive.file), ..self }
     }
 
     /// What a change from the source is built on. The hub makes a conflict unless it is the last version.
@@ -131,6 +154,17 @@ pub struct Row {
     pub is_contested: bool,
     /// An import has failed over its deletion in the drive at this time, in milliseconds.
     pub told_deletion: Option<i64>,
+    /// An import has found it gone from the source, so another file of its name is no version of it.
+    pub has_left: bool,
+    /// It is a marker that the import has taken away, to bring it again last.
+    pub withdrawn: Option<Withdrawal>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Withdrawal {
+    ForAdditions,
+    /// What has gone from the source beside it is then part of an earlier whole.
+    ForReplacements,
 }
 
 impl Row {
@@ -165,7 +199,9 @@ impl Memory {
         };
         fs::create_dir_all(&folder).with_context(advice)?;
         memory.has_namesake = !path.exists() && fs::read_dir(&folder)?.next().is_some();
-        let database = match Database::builder().set_cache_size(CACHE_BYTES).create(&path) {
+        create_whole(&path, |new| Ok(Database::create(new.path()).map(drop)?))
+            .with_context(advice)?;
+        let database = match Database::builder().set_cache_size(CACHE_BYTES).open(&path) {
             Err(DatabaseError::DatabaseAlreadyOpen) => bail!("the same import is running already"),
             opened => opened.with_context(advice)?,
         };
@@ -184,6 +220,25 @@ impl Memory {
 
     pub fn brought(&self, path: &Path) -> Option<&Brought> {
         self.rows.get(path)?.brought.as_ref()
+    }
+
+    /// Whether the file that is now at `path`, in `folder`, has only its name in common with what was
+    /// brought, as the next card's clip has.
+    pub fn is_newcomer(&self, path: &Path, now: Identity, folder: Identity) -> bool {
+        self.rows.get(path).is_some_and(|row| {
+            let is_other =
+                |it: &Brought| it.folder != folder || (row.has_left && it.stamp.identity != now);
+            row.brought.as_ref().is_some_and(is_other)
+        })
+    }
+
+    pub fn paths_where(&self, is_wanted: impl Fn(&Brought) -> bool) -> Vec<PathBuf> {
+        let rows = self.rows.iter().filter(|(_, it)| it.brought.as_ref().is_some_and(&is_wanted));
+        rows.map(|(path, _)| path.clone()).collect()
+    }
+
+    pub fn set_id(&mut self, path: &Path, file: Option<FileId>) {
+        self.edit(path).brought.iter_mut().for_each(|it| it.file = file);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -234,6 +289,32 @@ impl Memory {
         write().context("cannot record what has been imported, in the data folder")?;
         self.edited.clear();
         Ok(())
+    }
+}
+
+/// Random, and the same for every import on this workstation.
+pub fn own_secret(data: &Path) -> Result<blake3::Hash> {
+    let path = data.join(FOLDER).join(SECRET_FILE);
+    let read = || -> Result<_> {
+        fs::create_dir_all(data.join(FOLDER))?;
+        create_whole(&path, |mut new| Ok(new.write_all(&rand::random::<[u8; 32]>())?))?;
+        Ok(blake3::hash(&fs::read(&path)?))
+    };
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Unless it is there already. A kill leaves all of it or nothing.
+fn create_whole(path: &Path, fill: impl FnOnce(&NamedTempFile) -> Result<()>) -> Result<()> {
+    if path.exists() {
+        return Ok(());
+    }
+    let imports = path.ancestors().find(|it| it.ends_with(FOLDER)).expect("it is in that folder");
+    let new = NamedTempFile::new_in(imports)?;
+    fill(&new)?;
+    new.as_file().sync_all()?;
+    match new.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.into()),
+        _ => Ok(()),
     }
 }
 

@@ -1,9 +1,10 @@
 //! `rushes import`: copies an existing tree into the drive, and later catches up with it.
 //!
-//! `survey` looks the source over, `departures` follows what has been moved or deleted there, and
+//! `survey` looks the source over, `moves` and `departures` follow what has left its path there, and
 //! `arrivals` brings what is new or changed. `memory` tells a change at the source from one in the
-//! drive. Every replacement and deletion names the version that was brought, so it is the hub that
-//! decides, and a colleague's save at any moment makes a conflict.
+//! drive, and `wholes` keeps together the files that only make sense so. Only the very file that was
+//! brought is touched. Every replacement and deletion names the version that was brought, so it is
+//! the hub that decides, and a colleague's save at any moment makes a conflict.
 
 mod arrivals;
 mod attributes;
@@ -11,17 +12,18 @@ mod departures;
 mod file;
 mod folder;
 mod memory;
+mod moves;
 mod privacy;
 mod rights;
 mod sorting;
 mod summary;
 mod survey;
+mod wholes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
 use std::num::NonZero;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
@@ -34,8 +36,8 @@ use rushes_workstation::control::reports::{Status, Trashed};
 use rushes_workstation::control::{Command, Holding, ID_XATTR, Progress};
 
 use crate::session::{self, Link, Session};
-use file::FileImport;
 pub use file::copy_user_attributes;
+use file::{FileImport, HiddenNames};
 use memory::{Identity, Memory};
 use summary::{Problem, Summary};
 use survey::Survey;
@@ -65,15 +67,15 @@ pub struct Import {
     // journal/bugs/X3-import-shares-private-folders.md.
     #[arg(long)]
     include_private: bool,
-    /// Also trash what was imported under a source folder that is now missing, empty or another one
-    // Gains the deletion of whole folders; there is no figure to measure. Off because a share that is
-    // not mounted looks the same. Turn it on once you have checked the folders that the import names.
-    // See journal/catching-up.md.
+    /// Trash what was imported and has since gone from the source
+    // Gains a drive that follows the source's deletions; there is no figure to measure. Off because a
+    // cleared drop folder, or a share that is not mounted, looks the same. Turn it on once you have
+    // checked what the import names. See journal/bugs/Y15-import-trashes-and-moves.md.
     #[arg(long, conflicts_with = "keep_deleted")]
     confirm_deletions: bool,
-    /// Trash nothing, and forget what has been deleted at the source
+    /// Forget what has gone from the source, and stop naming it
     // Gains a source that can be cleared after each import; there is no figure to measure. Off because
-    // a show would keep its deleted shots. Turn it on for a drop folder. See journal/catching-up.md.
+    // a show's deleted shots could then not be trashed. Turn it on for a drop folder. See journal/catching-up.md.
     #[arg(long)]
     keep_deleted: bool,
     /// Print JSON, for scripts
@@ -89,6 +91,7 @@ struct Importer {
     settings: Settings,
     bar: ProgressBar,
     memory: Mutex<Memory>,
+    hidden: HiddenNames,
     unfinished: Mutex<Vec<folder::Unfinished>>,
     /// They go last, as they say that the rest has arrived.
     markers: Mutex<Vec<FileImport>>,
@@ -117,10 +120,10 @@ impl Import {
             !session.path.starts_with(&source),
             "the destination is inside the source; choose another"
         );
-        // Whoever names a folder of their own means to share it.
         let found = source.metadata()?;
-        if !self.include_private && found.uid() != rustix::process::geteuid().as_raw() {
+        if !self.include_private {
             privacy::require_public(&source, &found)?;
+            privacy::require_open_way(&source, &found)?;
         }
         let mut unfinished = Vec::new();
         if !session.path.is_dir() {
@@ -135,6 +138,7 @@ impl Import {
         let importer = Importer {
             options: self.clone(),
             memory: Memory::open(session.data_folder(), &source, top, &folder)?.into(),
+            hidden: HiddenNames::new(memory::own_secret(session.data_folder())?, &source, top),
             source,
             settings: session.call(Command::Settings)?,
             session,
@@ -158,14 +162,16 @@ impl Importer {
         };
         show("counting files", 0);
         let survey = Survey::take(self);
-        self.forget_another_volume(&survey)?;
+        self.forget_other_volumes(&survey)?;
         let is_another_source = self.memory().has_namesake;
         self.tally(|summary| {
             (summary.not_kept, summary.is_another_source) =
                 (survey.rights.not_kept(), is_another_source)
         });
         self.take_over_from_stopped_run(&survey)?;
+        self.learn_ids()?;
         self.follow_moves(&survey)?;
+        self.withdraw_markers(&survey)?;
         self.follow_deletions(&survey)?;
         show("importing", survey.total_bytes());
         drop(survey);
@@ -196,12 +202,11 @@ impl Importer {
 
     /// How the drive tells names apart in a folder, or would if that were made.
     fn case_in(&self, folder: &Path) -> Case {
-        let id = |it: &Path| xattr::get(it, ID_XATTR).ok()??.try_into().ok().map(FileId);
         self.session
             .path
             .join(folder)
             .ancestors()
-            .find_map(id)
+            .find_map(id_of)
             .map_or(Case::Insensitive, |it| it.case())
     }
 
@@ -213,6 +218,42 @@ impl Importer {
             all.extend(self.session.call::<Vec<Option<Holding>>>(Command::Holdings(paths))?);
         }
         Ok(all)
+    }
+
+    /// Which file, symlink or folder the drive has at a path.
+    fn id_at(&self, path: &Path) -> Result<Option<FileId>> {
+        Ok(match self.in_drive(path) {
+            None => None,
+            Some(there) if there.symlink_metadata()?.is_dir() => id_of(&there),
+            Some(_) => self.holding(path)?.map(|it| it.file),
+        })
+    }
+
+    fn holding(&self, path: &Path) -> Result<Option<Holding>> {
+        Ok(self.holdings(&[path.into()])?.pop().flatten())
+    }
+
+    /// Whether the drive has at `place` the very file or folder that was brought for `path`.
+    fn is_brought_at(&self, path: &Path, place: &Path) -> Result<bool> {
+        let brought = self.memory().brought(path).and_then(|it| it.file);
+        Ok(brought.is_some() && brought == self.id_at(place)?)
+    }
+
+    /// Release 1 remembered no ids. A file is known by its version, and a folder by such a file.
+    fn learn_ids(&self) -> Result<()> {
+        let unknown = self.memory().paths_where(|it| it.file.is_none() && !it.stamp.is_folder());
+        for (path, drive) in unknown.iter().zip(self.holdings(&unknown)?) {
+            let mut memory = self.memory();
+            let version = memory.brought(path).map(|it| it.version);
+            let Some(drive) = drive.filter(|it| Some(it.version) == version) else { continue };
+            memory.set_id(path, Some(drive.file));
+            for folder in path.ancestors().skip(1) {
+                if memory.brought(folder).is_some_and(|it| it.file.is_none()) {
+                    memory.set_id(folder, id_of(&self.session.path.join(folder)));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whoever deletes a file and imports again may mean to have it back, or to be rid of it. So it
@@ -278,6 +319,10 @@ impl Importer {
     fn tally(&self, change: impl FnOnce(&mut Summary)) {
         change(&mut self.summary.lock().expect("no worker panicked"));
     }
+}
+
+fn id_of(folder: &Path) -> Option<FileId> {
+    xattr::get(folder, ID_XATTR).ok()??.try_into().ok().map(FileId)
 }
 
 fn chunks_for_requests(paths: &[PathBuf]) -> impl Iterator<Item = &[PathBuf]> {

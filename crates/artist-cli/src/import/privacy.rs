@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use rustix::process::geteuid;
 
 const READ: u32 = 0o4;
 const SEARCH: u32 = 0o1;
@@ -23,6 +24,24 @@ pub fn require_public(path: &Path, found: &Metadata) -> Result<()> {
         "not everyone may read it there, and every viewer of the project could here; to share it, \
          import with --include-private"
     );
+    Ok(())
+}
+
+/// Fails if someone else has closed a folder above it. What lies above its file system's mount point
+/// is this machine's affair, and so are the importer's own folders, such as a home folder.
+pub fn require_open_way(source: &Path, found: &Metadata) -> Result<()> {
+    for folder in source.ancestors().skip(1) {
+        let above = folder.metadata()?;
+        if above.dev() != found.dev() {
+            break;
+        }
+        ensure!(
+            above.uid() == geteuid().as_raw() || is_passable(folder, &above),
+            "its owner keeps others out of {}, and every viewer of the project could read it here; \
+             to share it, import with --include-private",
+            folder.display()
+        );
+    }
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rushes_ledger::{Case, Name, NameKey, OpId};
 use walkdir::DirEntry;
 
@@ -14,7 +14,7 @@ use super::attributes::Attributes;
 use super::file::{FileImport, Way};
 use super::memory::{Brought, Identity, Stamp};
 use super::summary::NOT_SHARED;
-use super::{Importer, folder, privacy};
+use super::{Importer, folder, id_of, privacy};
 
 /// A folder on the way to the present name.
 pub struct Level {
@@ -75,6 +75,8 @@ impl Importer {
             path: path.into(),
             source: source.into(),
             destination: self.session.path.join(path),
+            hidden_name: self.hidden.name_for(path),
+            is_fresh: Stamp::of(&found).is_fresh(),
             found,
             folder: level.identity,
             way: Way::New,
@@ -91,6 +93,9 @@ impl Importer {
             self.bar.inc(len);
             return Ok(None);
         };
+        if !self.options.overwrite {
+            self.require_whole_database(&file)?;
+        }
         if level.is_gone {
             self.make_way_for(path)?;
         }
@@ -119,25 +124,31 @@ impl Importer {
         );
         let is_there = there.is_some() && file.is_there();
         ensure!(
-            overwrite || is_there || !file.is_journal_of_another_database(),
+            overwrite || is_there || file.is_journal_of_same_database() != Some(false),
             "it is the journal of a database that differs in the drive, and would damage that"
         );
-        let known = self.memory().brought(&file.path).filter(|it| !it.stamp.is_folder()).cloned();
+        let memory = self.memory();
+        let known = memory.brought(&file.path).filter(|it| !it.stamp.is_folder()).cloned();
+        let is_withdrawn = memory.rows().get(&file.path).is_some_and(|it| it.withdrawn.is_some());
+        let is_newcomer = memory.is_newcomer(&file.path, Identity::of(&file.found), file.folder);
+        // Only a first import takes a size and a time for the bytes.
+        let trusts_looks = !memory.is_complete() && !file.is_fresh;
+        drop(memory);
         let way = match (known, there) {
-            (Some(known), there) if (is_there || !overwrite) && file.has_bytes_of(&known)? => {
+            (Some(_), None) if is_withdrawn => Way::New,
+            (Some(known), there)
+                if (is_there || !overwrite) && self.has_bytes_of(&file, &known)? =>
+            {
                 self.keep_drives(&file, known, there, level)?;
                 return Ok(None);
             }
-            (None, _) if is_there => {
+            (None, _) if is_there && (trusts_looks || file.has_drives_bytes()?) => {
                 self.tally(|summary| summary.already_there += 1);
                 self.adopted.lock().expect("no worker panicked").push(file);
                 return Ok(None);
             }
             (_, Some(_)) if overwrite => Way::Overwriting,
-            // As the next card's clip of the same name is.
-            (Some(known), Some(_)) if self.options.keep_deleted || known.folder != file.folder => {
-                Way::Beside
-            }
+            (Some(_), Some(_)) if self.options.keep_deleted || is_newcomer => Way::Beside,
             (Some(known), Some(_)) => Way::After(known.into()),
             (Some(known), None) if !overwrite => Way::Back(known.into()),
             (_, None) => Way::New,
@@ -155,6 +166,23 @@ impl Importer {
         Ok(Some(FileImport { way, ..file }))
     }
 
+    /// It reads the source only if the stamps leave a doubt.
+    fn has_bytes_of(&self, file: &FileImport, known: &Brought) -> Result<bool> {
+        let stamp = Stamp::of(&file.found);
+        if (stamp.kind, stamp.len) != (known.stamp.kind, known.stamp.len) {
+            return Ok(false);
+        }
+        if stamp == known.stamp && !known.was_fresh {
+            return Ok(true);
+        }
+        match known.hash {
+            Some(hash) => Ok(file.hash_source().context("it cannot be read")? == hash),
+            // It was in the drive already, so only the drive has those bytes.
+            None => Ok(self.holding(&file.path)?.is_some_and(|it| known.is_held_by(&it))
+                && file.has_drives_bytes()?),
+        }
+    }
+
     /// The source's bytes are those that were brought, so at most its attributes are news.
     fn keep_drives(
         &self,
@@ -165,7 +193,7 @@ impl Importer {
     ) -> Result<()> {
         let Some(there) = there else {
             self.note_gone(&file.source, level);
-            let now = Brought { folder: file.folder, ..known };
+            let now = Brought { folder: file.folder, was_fresh: file.is_fresh, ..known };
             self.memory().settle(&file.path, now);
             return Ok(());
         };
@@ -178,11 +206,12 @@ impl Importer {
             true => summary.already_there += 1,
             false => summary.changed_in_drive += 1,
         });
-        if (stamp, file.folder) != (known.stamp, known.folder) {
+        let (folder, was_fresh) = (file.folder, file.is_fresh);
+        if (stamp, folder, was_fresh) != (known.stamp, known.folder, known.was_fresh) {
             let attributes = Attributes::of(&file.source, &file.found)?;
             self.merge_attributes(&file.path, &known.attributes, &attributes, &there)?;
             self.memory()
-                .settle(&file.path, Brought { stamp, folder: file.folder, attributes, ..known });
+                .settle(&file.path, Brought { stamp, was_fresh, folder, attributes, ..known });
         }
         Ok(())
     }
@@ -250,13 +279,16 @@ impl Importer {
     /// Returns its attributes.
     pub(super) fn remember_folder(&self, path: &Path, found: &Metadata) -> Result<Attributes> {
         let source = self.source.join(path);
+        let known = self.memory().brought(path).filter(|it| it.stamp.is_folder()).map(|it| it.file);
         let brought = Brought {
             stamp: Stamp::of(found),
+            was_fresh: false,
             folder: Identity::of(&source.parent().unwrap_or(&source).metadata()?),
             attributes: Attributes::of(&source, found)?,
             hash: None,
             content: None,
             version: OpId::NONE,
+            file: known.unwrap_or_else(|| id_of(&self.session.path.join(path))),
         };
         self.memory().settle(path, brought.clone());
         Ok(brought.attributes)
@@ -272,7 +304,10 @@ impl Importer {
                 Some(there) => {
                     ensure!(there.is_dir(), "the drive has a file in place of its folder")
                 }
-                None => self.note_unfinished(folder::make(&source, &destination, false)?),
+                None => {
+                    self.note_unfinished(folder::make(&source, &destination, false)?);
+                    self.memory().set_id(folder, id_of(&destination));
+                }
             }
         }
         Ok(())

@@ -11,6 +11,8 @@ use crate::show;
 
 pub const NOT_SHARED: &str = "a file of that name stays on its workstation (see `local-names`)";
 
+pub const GONE: &str = "has gone from the source";
+
 #[derive(Default, Serialize)]
 pub struct Summary {
     pub imported: u64,
@@ -37,7 +39,7 @@ pub struct Problem {
     pub reason: String,
 }
 
-/// A folder at the source that lacks files which may not have been deleted.
+/// A file that has gone from the source, or a folder there that lacks files which may not have gone.
 #[derive(Serialize)]
 pub struct NotTrashed {
     pub path: String,
@@ -73,8 +75,8 @@ impl Summary {
             format!("Not brought again: {path}: it has been deleted or moved in the drive")
         }));
         lines.extend(self.not_trashed.iter().map(|NotTrashed { path, reason, files }| {
-            let files = count(*files, "file");
-            format!("Not trashed: {files} of {path}, which {reason}; see --confirm-deletions")
+            let of = if *reason == GONE { "".into() } else { count(*files, "file") + " of " };
+            format!("Not trashed: {of}{path}, which {reason}; see --confirm-deletions")
         }));
         lines.extend(
             self.problems.iter().map(|p| format!("Not imported: {}: {}", p.path, p.reason)),

@@ -1,6 +1,7 @@
 //! A first look at the whole source: how much it holds, what has moved or gone, and whose it is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use walkdir::WalkDir;
@@ -12,6 +13,8 @@ use super::{Importer, privacy};
 /// Paths are from the top of the source. What is left out is not here.
 pub struct Survey {
     pub found: BTreeMap<PathBuf, Stamp>,
+    /// The top, and each folder on which another volume is mounted.
+    pub volumes: Vec<PathBuf>,
     /// The folders that have anything in them but caches.
     filled: BTreeSet<PathBuf>,
     unreadable: BTreeSet<PathBuf>,
@@ -20,10 +23,11 @@ pub struct Survey {
 
 impl Survey {
     pub fn take(importer: &Importer) -> Self {
-        let (found, filled, unreadable) = Default::default();
+        let (found, volumes, filled, unreadable) = Default::default();
         let mut survey =
-            Self { found, filled, unreadable, rights: Rights::above(&importer.source) };
+            Self { found, volumes, filled, unreadable, rights: Rights::above(&importer.source) };
         let mut entries = WalkDir::new(&importer.source).into_iter();
+        let mut devices = Vec::new();
         while let Some(entry) = entries.next() {
             importer.bar.tick();
             let (entry, found) = match entry.and_then(|it| Ok((it.clone(), it.metadata()?))) {
@@ -39,8 +43,13 @@ impl Survey {
             }
             let path = importer.inside(entry.path());
             survey.filled.extend(path.parent().map(Path::to_owned));
+            devices.truncate(entry.depth());
+            if found.is_dir() && devices.last() != Some(&found.dev()) {
+                survey.volumes.push(path.into());
+            }
+            devices.push(found.dev());
             let is_private = privacy::require_public(entry.path(), &found).is_err();
-            if !is_private || entry.depth() == 0 || importer.options.include_private {
+            if !is_private || importer.options.include_private {
                 survey.rights.note(entry.path(), &found, is_private);
                 survey.found.insert(path.into(), Stamp::of(&found));
             } else if found.is_dir() {
@@ -48,6 +57,11 @@ impl Survey {
             }
         }
         survey
+    }
+
+    /// What was found at and under `path`.
+    pub fn under<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = (&'a PathBuf, &'a Stamp)> {
+        self.found.range(path.to_owned()..).take_while(move |(it, _)| it.starts_with(path))
     }
 
     pub fn total_bytes(&self) -> u64 {

@@ -5,19 +5,30 @@
 use rushes_ledger::{FileId, OpId, Place, Seen};
 
 use crate::state::bases::Owner;
-use crate::{Caller, Judge, Now};
+use crate::terms::{IMPORT_PREFIX, Order, Replacing};
+use crate::{Caller, Judge, Now, Shown};
 
 /// Each is given just before its rename, so the oldest are those whose renames failed.
 const MAX_ORDERS: usize = 4096;
 
 impl Judge {
-    /// The user means `copy` to replace a file, whatever that holds. Renamed there by a program with
-    /// no base of its own, it is a save of a file that was never read, so the author is told.
-    /// With a `base`, it is a save on that version instead, whatever its program knows.
-    pub fn order_replacement(&mut self, copy: FileId, base: Option<OpId>) {
-        self.ordered_copies.retain(|it| it.0 != copy);
+    pub fn take_order(&mut self, order: Order) {
+        self.ordered_copies.retain(|it| it.copy != order.copy);
         self.ordered_copies.truncate(MAX_ORDERS - 1);
-        self.ordered_copies.push_front((copy, base));
+        self.ordered_copies.push_front(order);
+    }
+
+    pub fn is_ordered(&self, copy: FileId) -> bool {
+        self.ordered_copies.iter().any(|it| it.copy == copy)
+    }
+
+    /// Whether `source` is a copy that has changed since it was verified, or one that would replace a
+    /// file with no order to say on which base. The user's own base would hide that both had changed.
+    pub fn lacks_order(&self, source: &Shown, replaces: bool) -> bool {
+        match self.ordered_copies.iter().find(|it| it.copy == source.file) {
+            Some(order) => source.version() != Some(order.verified),
+            None => replaces && source.place.name.as_bytes().starts_with(IMPORT_PREFIX.as_bytes()),
+        }
     }
 
     /// A command has had the hub move a copy to a free name.
@@ -34,8 +45,12 @@ impl Judge {
         file: FileId,
         place: &Place,
     ) -> Option<Option<OpId>> {
-        let order = self.ordered_copies.iter().position(|it| it.0 == file)?;
-        let (_, base) = self.ordered_copies.remove(order)?;
+        let order = self.ordered_copies.iter().position(|it| it.copy == file)?;
+        let base = match self.ordered_copies.remove(order)?.replacing {
+            Replacing::Nothing => return None,
+            Replacing::Unread => None,
+            Replacing::Version(base) => Some(base),
+        };
         self.bases.update(&place.spot(), &[], |memory| {
             memory.records.retain(|record| record.owner != Owner::User(caller.uid));
             memory.misses.retain(|(user, _)| *user != caller.uid);

@@ -29,7 +29,7 @@ pub struct Programs {
     pub(crate) loads: Loads,
     pub(crate) works: Works,
     pub(crate) departed_readers: DepartedReaders,
-    pub(crate) ordered_copies: VecDeque<(FileId, Option<rushes_ledger::OpId>)>,
+    pub(crate) ordered_copies: VecDeque<crate::terms::Order>,
     pub(crate) vigils: VecDeque<Vigil>,
 }
 

@@ -2,12 +2,14 @@
 
 mod caller;
 mod node;
+mod ordering;
 mod reading;
 mod replacing;
 mod writing;
 
 pub use caller::*;
 pub use node::*;
+pub use ordering::*;
 pub use reading::*;
 pub use replacing::*;
 pub use writing::*;

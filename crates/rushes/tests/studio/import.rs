@@ -160,9 +160,18 @@ fn x3_what_others_could_not_read_is_left_out_and_named_unless_it_is_asked_for() 
     b.sync();
     assert_eq!(b.text("show/own/pay"), "1\n");
 
-    // A folder of the importer's own is meant, and each owner and right that goes is named.
-    make(&source, "chmod 700 .; mkdir -m 700 mine; echo 1 > mine/f; chown 1001:1002 mine/f");
-    let report = a.rushes(&["import", &format!("{from}/mine"), "show/mine"]);
+    // Naming a source is not asking, whether it is closed itself or lies below another's closed folder.
+    make(
+        &source,
+        "chmod 700 .; mkdir -m 700 mine; mkdir own/below; echo 1 | tee mine/f own/below/f
+         chown 1001:1002 mine/f",
+    );
+    for closed in ["mine", "own/below"] {
+        let error = a.rushes_fails(&["import", &format!("{from}/{closed}"), "closed"]);
+        assert!(error.contains("--include-private") && !a.path("closed").exists(), "{error}");
+    }
+    // Each owner and right that goes is named.
+    let report = a.rushes(&["import", &format!("{from}/mine"), "show/mine", "--include-private"]);
     for expected in [
         format!("can now read: {from}/mine\n"),
         format!("not everyone may enter: {from}\n"),
@@ -214,7 +223,7 @@ fn m1_each_sides_changes_are_kept_by_the_next_import() {
     );
     b.sync();
 
-    let summary = catch_up(&studio, &a, &[]);
+    let summary = catch_up(&studio, &a, &["--confirm-deletions"]);
     let counts = ["imported", "moved", "trashed", "changed_in_drive"].map(|it| &summary[it]);
     assert_eq!(json!(counts), json!([5, 2, 1, 4]), "{summary}");
     assert_eq!(summary["gone_from_drive"], json!([studio.scratch().join("gone-here")]));
@@ -265,7 +274,8 @@ fn m1_what_both_sides_have_changed_is_one_conflict() {
     b.sync();
     a.shell("cat p/own; echo 2 > p/own");
     for _ in 0..2 {
-        assert_eq!(catch_up(&studio, &a, &[])["problems"].as_array().unwrap().len(), 6);
+        let summary = catch_up(&studio, &a, &["--confirm-deletions"]);
+        assert_eq!(summary["problems"].as_array().unwrap().len(), 6, "{summary}");
     }
     b.sync();
     for file in ["p/edited", "p/own", "p/timed", "p/new"] {

@@ -6,8 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use rushes_drive::{Caller, Content, Stat};
-use rushes_ledger::{Change, DrivePath, Name, OpId, Place, Seen, Verdict};
+use rushes_drive::{Caller, Content, Order, Replacing, Stat};
+use rushes_ledger::{Change, DrivePath, FileId, Name, OpId, Place, Seen, Verdict};
 
 use super::{Context, drive_path};
 use crate::control::{Holding, Naming};
@@ -15,9 +15,16 @@ use crate::control::{Holding, Naming};
 /// Each waits for a commit.
 const CHANGES_AT_ONCE: usize = 256;
 
-pub(super) async fn order(context: &Context<'_>, base: Option<OpId>) -> Result<()> {
-    let copy = context.file().await?;
-    context.parts.local.with_drive(|drive, _| drive.judge_mut().order_replacement(copy, base));
+pub(super) async fn order(
+    context: &Context<'_>,
+    content: [u8; 32],
+    replacing: Replacing,
+) -> Result<()> {
+    let copy = context.stat(&context.path).await?.and_then(holding);
+    let copy = copy.filter(|it| it.content == Some(content));
+    let copy = copy.context("its copy has been changed or deleted")?;
+    let order = Order { copy: copy.file, verified: copy.version, replacing };
+    context.parts.local.with_drive(|drive, _| drive.judge_mut().take_order(order));
     Ok(())
 }
 
@@ -31,12 +38,12 @@ pub(super) async fn holdings(
 ) -> Result<Vec<Option<Holding>>> {
     let mut all = Vec::new();
     for path in paths {
-        all.push(context.stat(&below(context, path)?).await?.and_then(|(stat, _)| holding(stat)));
+        all.push(context.stat(&below(context, path)?).await?.and_then(holding));
     }
     Ok(all)
 }
 
-fn holding(stat: Stat) -> Option<Holding> {
+fn holding((stat, file): (Stat, FileId)) -> Option<Holding> {
     let saved = stat.saved?;
     let content = match saved.content {
         Content::Folder | Content::Colleagues(_) => return None,
@@ -45,7 +52,7 @@ fn holding(stat: Stat) -> Option<Holding> {
         Content::Blocks(file) => Some(file.root.0),
         Content::Symlink(target) => Some(blake3::hash(&target).into()),
     };
-    Some(Holding { version: saved.version, content, is_conflicted: stat.conflicted })
+    Some(Holding { file, version: saved.version, content, is_conflicted: stat.conflicted })
 }
 
 pub(super) async fn delete(

@@ -81,8 +81,9 @@ pub(crate) async fn run(
         Command::Reservations => Ok(done(keeping::reservations(context).await)),
         Command::Conflicts => conflicts::list(context).await.map(done),
         Command::Conflicted => conflicts::paths(context).await.map(done),
-        Command::Overwrite => importing::order(context, None).await.map(done),
-        Command::Replace(base) => importing::order(context, Some(base)).await.map(done),
+        Command::Order { content, replacing } => {
+            importing::order(context, content, replacing).await.map(done)
+        }
         Command::Delete(versions) => Ok(done(importing::delete(context, versions).await)),
         Command::Name { uid, copies } => Ok(done(importing::name(context, uid, copies).await)),
         Command::Holdings(paths) => importing::holdings(context, &paths).await.map(done),

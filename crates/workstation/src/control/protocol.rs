@@ -4,7 +4,8 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use rushes_ledger::{Handles, OpId};
+use rushes_drive::Replacing;
+use rushes_ledger::{FileId, Handles, OpId};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -63,11 +64,12 @@ pub enum Command {
     Conflicts,
     /// `Vec<OsString>`: the absolute paths of the open conflicts, with no side shown to anyone.
     Conflicted,
-    /// Nothing. The user has ordered that this file replace the one that it is next renamed over,
-    /// whatever that holds. It counts as unread, and its author is told.
-    Overwrite,
-    /// Nothing. This file's next rename is a save that is built on this version.
-    Replace(OpId),
+    /// Nothing. This file has been verified with that [`Holding::content`], and is about to be renamed.
+    Order {
+        #[serde(with = "serde_bytes")]
+        content: [u8; 32],
+        replacing: Replacing,
+    },
     /// `Vec<Result<bool, String>>`: for each path below this one, whether that version was deleted. If
     /// it was not the last, there is a conflict.
     Delete(Vec<(OsString, OpId)>),
@@ -127,6 +129,7 @@ impl Naming {
 /// The last save of a file or a symlink, as this workstation knows it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Holding {
+    pub file: FileId,
     pub version: OpId,
     /// Versions that have the same have the same bytes. `None` until they are sealed.
     #[serde(with = "serde_bytes")]
