@@ -18,3 +18,13 @@ removing or renaming a lock or a folder, and the commands. The program waits, an
 An exit that ends an `fcntl` lock can so wait for its own files, for up to two seconds in [W65](W65-kill-after-the-main-thread-left.md)'s case.
 
 **Mended.** The locked file itself was at first left out of the wait, as the same tester showed with `flock f tool`.
+
+## Release 2: no timer once the mapping has gone
+
+**Showed.** An independent test had a fork write the pages back a second before `munmap`. On a busy core, `DONE` then overtook the release in one round of ten.
+
+**Fix.** If a draft nearby has unsaved stores, the call looks in `/proc`. If the mapping has gone, it waits for the release. A command does so when it asks the mount for its socket.
+
+**Test.** `writers::late_saves::w70_it_does_so_however_long_ago_*`, which holds the release back with a descriptor in a socket.
+
+**Cost.** A look at `/proc`, only beside such a draft. If a process that the mount cannot find has the file, the call waits five seconds in vain.

@@ -25,3 +25,17 @@
 That was real, and took 990f25c7 down to 8 MiB free where the window leaves 12. It is now given back (`w87_a_write_that_leaves_a_gap_*`), which alone mended 0 of 4 runs.
 
 **Left.** The window counts a write by its length. On a disk that spends much more on a scattered write, as a tmpfs with huge pages does, such an edit can still be refused, and its author is told.
+
+## Release 2
+
+With huge pages on that disk, release 1 lost the whole edit. Three things have changed for write-backs, since nobody hears of their refusal.
+
+- Each asks for room, and counts as 2 MiB more than its length until it has been made.
+- It waits for up to ten minutes while anything can still be freed, where 30 s without progress had ended that.
+- It also waits five seconds after the last progress. A spool is deleted by another thread, so on a busy machine nothing seemed left to free while the room had yet to come.
+
+The last two come from reading. We did not trace the one run in six that failed on a busy machine with small pages, or try the three apart.
+
+**Test.** `full_machine::window::w87_so_does_one_on_a_disk_*`.
+
+**Cost.** A `statvfs` for each write-back, and five seconds before a disk that is really full refuses one.
