@@ -45,6 +45,19 @@ None may return. The hub then goes on, the node is killed as the last returns, a
 
 ## What it costs a farm's task
 
-It has yet to be measured.
+These are medians of 15 calls, in milliseconds, on a node with `saves` that is 20 ms from its hub. Release 1 and this change ran alternately.
+The machine had six times more work than cores, so the figures show only the proportions. In a third pair of runs, neither build finished within a minute.
+
+| Call | Release 1 | Now |
+|---|---|---|
+| Writing and closing a frame of 1 MiB | 234, 312 | 316, 271 |
+| `mkdir` | 80, 89 | 86, 76 |
+| `rmdir` | 4, 4 | 75, 84 |
+| `mknod` | 5, 6 | 136, 106 |
+| `unlink`, and `fsync` of its folder | 7, 4 | 201, 199 |
+| A SQLite commit in `DELETE` mode | 126, 155 | 244, 307 |
+| One in `WAL` mode, with `synchronous=NORMAL` | 23, 19 | 151, 211 |
+
+So a task that only writes frames pays nothing that we could measure. Each call that did not wait now costs a commit.
 
 In an outage of over 30 s a task now fails, where it went on with work that only its node had. A node with `all` opens nothing then, even from its cache.

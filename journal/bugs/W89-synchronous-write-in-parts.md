@@ -27,4 +27,4 @@
 
 **Test.** `writers::large_calls::w89_one_whose_buffer_*`.
 
-**Cost.** A sync for each MiB of a large synchronous write, and a conflict if the mount crashes in the middle of one.
+**Cost.** A sync for each MiB of a large synchronous write, and a conflict if the mount crashes in the middle of one. On a very busy machine one write of 32 MiB took 0.7 and 0.9 s, where it had taken 0.1 and 0.2 s.
