@@ -90,7 +90,11 @@ fn run_scenario(arguments: &Arguments, scenario: Scenario) -> anyhow::Result<Sum
         while let Some(offset) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|&n| n < seeds)
         {
             let seed = arguments.seed.wrapping_add(offset);
-            let trial = Trial { scenario, seed, bug: arguments.bug, is_tracing: arguments.trace };
+            let trial = Trial {
+                bug: arguments.bug,
+                is_tracing: arguments.trace,
+                ..Trial::new(scenario, seed)
+            };
             let report = trial.run();
             progress.inc(1);
             let mut summary = summary.lock().expect("no worker panics");

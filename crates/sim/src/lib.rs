@@ -40,13 +40,15 @@ pub struct Trial {
     pub scenario: Scenario,
     pub seed: u64,
     pub bug: Option<Bug>,
+    /// The workstations' bounds on what one row holds are lowered to this.
+    pub max_bound: usize,
     /// Print everything that happens.
     pub is_tracing: bool,
 }
 
 impl Trial {
     pub fn new(scenario: Scenario, seed: u64) -> Self {
-        Self { scenario, seed, bug: None, is_tracing: false }
+        Self { scenario, seed, bug: None, max_bound: usize::MAX, is_tracing: false }
     }
 
     /// On a thread named after the seed, so that a panic in the rules says how to replay it.

@@ -60,7 +60,7 @@ impl Judge {
         wall_ns: Option<i64>,
         mover: Option<ProcessId>,
     ) {
-        let mut dropped = Vec::new();
+        let (mut dropped, max_formers) = (Vec::new(), self.bases.bound(MAX_FORMERS));
         self.bases.update(spot, &[], |memory| {
             let is_same = |it: &Departure| former(*it).is_some_and(|it| it.folder == folder);
             // The hub's news of a change made here must not pass for a colleague's.
@@ -68,7 +68,7 @@ impl Judge {
                 let last = memory.departure.replace(Departure::Folder { folder, wall_ns, mover });
                 memory.earlier.splice(..0, last.filter(|it| former(*it).is_some()));
                 memory.earlier.retain(|it| !is_same(it));
-                dropped = memory.earlier.split_off(memory.earlier.len().min(MAX_FORMERS));
+                dropped = memory.earlier.split_off(memory.earlier.len().min(max_formers));
             }
         });
         let dropped = dropped.into_iter().filter_map(former);

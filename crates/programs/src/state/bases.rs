@@ -368,6 +368,7 @@ impl Memory {
 pub(crate) struct Bases {
     pub names: DiskTable<b'B', FileId, NameKey, Memory>,
     pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
+    disk: Arc<dyn StoredRows>,
     /// How many rows it has got, and how many it kept, at its last pruning.
     pub spills: [usize; 2],
     /// Stored terms end that much earlier than they do by the wall clock.
@@ -386,10 +387,15 @@ impl Bases {
         Self {
             names,
             spilled,
+            disk: disk.clone(),
             spills: [0; 2],
             steps: ClockSteps::default(),
             first_reads: Vec::new(),
         }
+    }
+
+    pub fn bound(&self, usual: usize) -> usize {
+        self.disk.bound(usual)
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
@@ -424,7 +430,7 @@ impl Bases {
             self.spills[0] = self.spills[0].saturating_sub(was_spilled.into());
         }
         change(&mut memory);
-        let mut excess = memory.records.len().saturating_sub(MAX_RECORDS_IN_ROW);
+        let mut excess = memory.records.len().saturating_sub(self.bound(MAX_RECORDS_IN_ROW));
         memory.has_spilled |= excess > 0;
         self.spills[0] += excess;
         let spilled_after = memory.meanwhile.as_ref().map(|it| it.count);
