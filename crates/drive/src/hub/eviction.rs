@@ -19,10 +19,15 @@ const FOLDER_ENTRIES: usize = 32;
 /// A second pass over a tree comes sooner than this, and tomorrow's need not find it followed.
 const SCAN_LIFE: Duration = Duration::from_secs(15 * 60);
 
+/// Longer than any call waits for a lock's name.
+const CLAIM_LIFE: Duration = Duration::from_secs(120);
+
 #[derive(Default)]
 pub(crate) struct Eviction {
     /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
     open_files: BTreeMap<NodeId, usize>,
+    /// Where a call has lately waited for a lock's name, and when. It goes by what shows there afterwards.
+    claimed: BTreeMap<FileId, Duration>,
     /// The next is last. Each comes with its last use, and stays if it has had another since.
     spare: Vec<(FileId, Option<Duration>)>,
     /// They go until the view is no larger than this.
@@ -59,6 +64,13 @@ impl Drive {
             && let Some(listing) = self.mirror.listings.edit_volatile(&folder)
         {
             listing.is_scanned = false;
+        }
+    }
+
+    pub(crate) fn keep_for_claim(&mut self, now: Now, folder: FileId) {
+        let claimed = &mut self.eviction.claimed;
+        if claimed.insert(folder, now.steady).is_none() && claimed.len().is_power_of_two() {
+            claimed.retain(|_, at| now.steady < *at + CLAIM_LIFE);
         }
     }
 
@@ -144,7 +156,13 @@ impl Drive {
         let read = self.eviction.open_files.keys().filter_map(|node| self.shown_as(*node));
         let open = written.chain(read.map(|it| it.place.folder));
         let local = self.irreplaceable_files().map(|place| place.folder);
-        self.listings.companions().chain(open).chain(local).chain([FileId::ROOT]).collect()
+        self.listings
+            .companions()
+            .chain(open)
+            .chain(local)
+            .chain(self.eviction.claimed.keys().copied())
+            .chain([FileId::ROOT])
+            .collect()
     }
 
     fn evict(&mut self, folder: FileId) {

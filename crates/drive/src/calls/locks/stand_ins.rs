@@ -20,6 +20,7 @@ impl Drive {
         place: &Place,
         making: OpId,
     ) -> Result<OpId, Stop> {
+        self.keep_for_claim(now, place.folder);
         let turn = self.queue.turn_of(making);
         if turn.is_some_and(|it| self.queue.ops[&it].is_local()) {
             return Ok(making);
