@@ -1,11 +1,13 @@
 //! Which machines of an office may read or edit which projects, as the hub last told one of them.
 //!
 //! A desk goes by its own list, since a former member could replay any pass that it was once given.
+//! For locks alone it also heeds a [`Card`] that is later than that list.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushes_format::{MachineId, codec};
 use rushes_ledger::{Access, User};
+use rushes_wire::{Authority, Identity};
 use serde::{Deserialize, Serialize};
 
 /// A desk that has missed more changes than this is sent the whole list.
@@ -16,6 +18,33 @@ pub struct Colleagues {
     pub issue: Issue,
     /// With the machine that it was given to. None is revoked.
     pub desks: BTreeMap<MachineId, Colleague>,
+    /// That machine's own.
+    #[serde(default)]
+    pub card: Option<Card>,
+    /// Those that a colleague's list has taken rights from, with that list's index.
+    #[serde(default)]
+    struck: BTreeMap<MachineId, u64>,
+}
+
+/// The hub's word on one machine's entry in a list, which that machine can show to others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    pub desk: Colleague,
+    issue: Issue,
+    is_ephemeral: bool,
+    #[serde(with = "serde_bytes")]
+    signature: Vec<u8>,
+}
+
+impl Card {
+    pub fn is_genuine(&self, machine: MachineId, checker: &Identity) -> bool {
+        checker.is_vouched_for(&self.message(machine), &self.signature)
+    }
+
+    fn message(&self, machine: MachineId) -> Vec<u8> {
+        let facts = codec::encode(&(machine, &self.desk, self.issue, self.is_ephemeral));
+        [&b"rushes card 1"[..], &facts].concat()
+    }
 }
 
 /// Tells two lists of one office apart, whatever part of it each shows.
@@ -41,6 +70,8 @@ pub struct Amendment {
     /// The digest of the list that it applies to. With none it replaces any list.
     after: Option<u64>,
     desks: BTreeMap<MachineId, Option<Colleague>>,
+    #[serde(default)]
+    card: Option<Card>,
 }
 
 /// The hub's whole list for one office, and what has lately changed in it.
@@ -49,6 +80,8 @@ pub struct Register {
     list: Colleagues,
     /// The latest first: a former digest, and the desks whose change ended it.
     changes: VecDeque<(Option<u64>, BTreeSet<MachineId>)>,
+    /// Who signs its cards, and which of its machines are ephemeral.
+    issuer: Option<(Authority, BTreeSet<MachineId>)>,
 }
 
 impl Register {
@@ -63,7 +96,19 @@ impl Register {
             changes.push_front((self.digest(), changed.copied().collect()));
             changes.truncate(MAX_CHANGES_KEPT);
         }
-        Self { list, changes }
+        Self { list, changes, issuer: None }
+    }
+
+    pub fn with_cards(self, authority: Authority, ephemeral: BTreeSet<MachineId>) -> Self {
+        Self { issuer: Some((authority, ephemeral)), ..self }
+    }
+
+    fn card_of(&self, machine: MachineId) -> Option<Card> {
+        let ((authority, ephemeral), desk) =
+            self.issuer.as_ref().zip(self.list.desks.get(&machine))?;
+        let (issue, is_ephemeral) = (self.list.issue, ephemeral.contains(&machine));
+        let card = Card { desk: desk.clone(), issue, is_ephemeral, signature: Vec::new() };
+        Some(Card { signature: authority.vouch_for(&card.message(machine)).ok()?, ..card })
     }
 
     /// For a machine whose list has the digest `known`. `None` if it is not in the office.
@@ -75,7 +120,7 @@ impl Register {
         let ids = changed.unwrap_or_else(|| self.list.desks.keys().copied().collect());
         let desks = ids.into_iter().map(|id| (id, self.list.desk_as_shown(id, viewer)));
         let desks = desks.filter(|(_, desk)| desk.is_some() || after.is_some()).collect();
-        Some(Amendment { issue, after, desks })
+        Some(Amendment { issue, after, desks, card: self.card_of(machine) })
     }
 
     fn changed_since(&self, known: Option<u64>) -> Option<BTreeSet<MachineId>> {
@@ -107,14 +152,14 @@ impl Colleagues {
     pub fn of_office(index: u64, desks: BTreeMap<MachineId, Colleague>) -> Self {
         let hash = blake3::hash(&codec::encode(&desks));
         let digest = hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes);
-        Self { issue: Issue { index, digest }, desks }
+        Self { issue: Issue { index, digest }, desks, ..Self::default() }
     }
 
     /// What that machine may know: who is on its own projects. `None` if it is not on the list.
     pub fn shown_to(&self, machine: MachineId) -> Option<Self> {
         let viewer = (machine, &self.desks.get(&machine)?.user);
         let shown = self.desks.keys().filter_map(|&id| Some((id, self.desk_as_shown(id, viewer)?)));
-        Some(Self { issue: self.issue, desks: shown.collect() })
+        Some(Self { issue: self.issue, desks: shown.collect(), ..Self::default() })
     }
 
     fn desk_as_shown(
@@ -128,13 +173,23 @@ impl Colleagues {
     }
 
     /// Returns whether it has changed. One that was made for another list is ignored.
-    pub fn amend(&mut self, Amendment { issue, after, desks }: Amendment) -> bool {
+    pub fn amend(&mut self, Amendment { issue, after, desks, card }: Amendment) -> bool {
         if after.is_some() && after != self.issue.digest {
             return false;
         }
         self.desks.retain(|id, _| after.is_some() && !desks.contains_key(id));
         self.desks.extend(desks.into_iter().filter_map(|(id, desk)| Some((id, desk?))));
-        std::mem::replace(&mut self.issue, issue) != issue
+        self.struck.clear();
+        (std::mem::replace(&mut self.issue, issue) != issue)
+            | (std::mem::replace(&mut self.card, card) != self.card)
+    }
+
+    /// Whether the machine may have rights that this list lacks: it has got them since, or it is an
+    /// ephemeral node that dropped off the list by falling silent.
+    pub fn heeds(&self, machine: MachineId, card: &Card) -> bool {
+        let has_dropped_off = card.is_ephemeral && !self.desks.contains_key(&machine);
+        (has_dropped_off || card.issue.may_know_more_than(self.issue))
+            && self.struck.get(&machine).is_none_or(|at| card.issue.index >= *at)
     }
 
     /// Takes away the rights that `teller`'s later list lacks, and never adds one. A colleague is
@@ -162,6 +217,8 @@ impl Colleagues {
         }
         let has_changed = self.desks != before;
         if has_changed {
+            let struck = before.iter().filter(|(id, desk)| self.desks.get(id) != Some(desk));
+            self.struck.extend(struck.map(|(id, _)| (*id, later.issue.index)));
             self.desks.retain(|_, desk| has_projects(&desk.user));
             self.issue.digest = None;
         }
@@ -281,6 +338,26 @@ mod tests {
         let amendment = register.amendment_for(ANN, before.issue.digest).unwrap();
         assert_eq!(Vec::from_iter(amendment.desks.keys().copied()), [EVE]);
         assert!(!Colleagues::default().amend(amendment));
+    }
+
+    #[test]
+    fn y30_a_card_counts_if_the_hub_has_signed_it_and_it_knows_more_than_the_list() {
+        let studio = rushes_wire::testing::TestStudio::new();
+        let card = |index, is_ephemeral: bool| {
+            let register = Register::default().followed_by(office(index, Some(everywhere())));
+            let ephemeral = is_ephemeral.then_some(EVE).into_iter().collect();
+            register.with_cards(studio.authority().clone(), ephemeral).card_of(EVE).unwrap()
+        };
+        let (checker, forged) = (studio.hub(), Card { is_ephemeral: true, ..card(4, false) });
+        assert!(card(6, false).is_genuine(EVE, &checker));
+        assert!(!card(6, false).is_genuine(BOB, &checker) && !forged.is_genuine(EVE, &checker));
+
+        let mut anns = office(5, None);
+        assert!(anns.heeds(EVE, &card(6, false)) && anns.heeds(EVE, &card(4, true)));
+        assert!(!anns.heeds(EVE, &card(4, false)));
+        anns = office(5, Some(on(&[(FILM, Editor)])));
+        anns.strike_by(BOB, &office(7, None));
+        assert!(!anns.heeds(EVE, &card(6, true)) && anns.heeds(EVE, &card(8, false)));
     }
 
     #[test]

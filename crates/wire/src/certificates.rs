@@ -92,6 +92,11 @@ impl Authority {
         Ok(Certificate(signed.der().to_vec()))
     }
 
+    /// For [`crate::Identity::is_vouched_for`]. `message` must start with a label of its own.
+    pub fn vouch_for(&self, message: &[u8]) -> Result<Vec<u8>> {
+        self.key.sign(message)
+    }
+
     /// Makes a key and a certificate at once, for a machine that holds the authority itself.
     pub fn issue(&self, peer: &Peer) -> Result<Credentials> {
         let key = MachineKey::generate()?;
@@ -147,6 +152,12 @@ impl rcgen::PublicKeyData for PublicKey {
 impl Certificate {
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.0)
+    }
+
+    pub(crate) fn key(&self) -> Result<PublicKey> {
+        let parsed = parse(&self.0)?;
+        let key = &*parsed.public_key().subject_public_key.data;
+        key.try_into().map(PublicKey).map_err(Error::certificate)
     }
 
     pub fn expires(&self) -> Result<SystemTime> {

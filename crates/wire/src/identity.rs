@@ -42,6 +42,7 @@ pub struct Identity {
 
 struct Shared {
     peer: Peer,
+    authority: Certificate,
     tls: RwLock<Arc<Tls>>,
     revoked: [watch::Sender<BTreeSet<MachineId>>; REVOKED_PARTS],
 }
@@ -50,6 +51,7 @@ impl Identity {
     pub fn new(credentials: &Credentials) -> Result<Self> {
         let shared = Shared {
             peer: certificates::subject(&credentials.certificate.0)?,
+            authority: credentials.authority.clone(),
             tls: RwLock::new(Arc::new(Tls::new(credentials)?)),
             revoked: std::array::from_fn(|_| watch::Sender::default()),
         };
@@ -68,6 +70,11 @@ impl Identity {
 
     pub fn id(&self) -> MachineId {
         self.shared.peer.id
+    }
+
+    /// Whether this studio's hub has signed `message`.
+    pub fn is_vouched_for(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.shared.authority.key().is_ok_and(|it| it.has_signed(message, signature))
     }
 
     /// Uses a renewed certificate for new connections. Open ones carry on.

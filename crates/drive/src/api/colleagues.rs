@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct LockQuestion {
     /// The folders from the project down. One that was made offline has another id on each desk.
     pub(crate) way: Vec<(FileId, NameKey)>,
+    /// Whose editors it is for. It is not sent.
+    #[serde(skip)]
+    pub(crate) projects: Vec<FileId>,
     pub(crate) name: Name,
     /// The file to be locked. With none, the lock is the name itself.
     pub(crate) file: Option<FileId>,

@@ -2,7 +2,8 @@
 //!
 //! Offline, it greets each that it meets anew, as either may have missed a change of rights. The one
 //! with the earlier list then asks for the other's. A desk that is adrift with a lock or an unsent
-//! save greets them all, so that they ask it before they take a lock.
+//! save greets them all, so that they ask it before they take a lock. So does one whose own rights have
+//! changed, for those that cannot hear that from the hub. Machines that are not on its list are greeted too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use rushes_hub_api::colleagues::Issue;
 use tokio::time::sleep;
 
 use super::links::{self, Unanswered};
-use super::list;
-use super::protocol::{Request, Response};
+use super::protocol::{Greeting, Request, Response};
+use super::{cards, list};
 use crate::Parts;
 
 pub(super) async fn run(parts: Arc<Parts>) {
@@ -22,6 +23,7 @@ pub(super) async fn run(parts: Arc<Parts>) {
     let mut rosters = parts.swarm.office().watch();
     let (mut lists, mut states) = (colleagues.list.subscribe(), colleagues.is_online.subscribe());
     let (mut met, mut ungreeted) = (BTreeMap::new(), BTreeSet::new());
+    let mut rights = colleagues.list().desks.get(&parts.member.id).cloned();
     loop {
         let (roster, list) =
             (rosters.borrow_and_update().clone(), lists.borrow_and_update().clone());
@@ -33,24 +35,28 @@ pub(super) async fn run(parts: Arc<Parts>) {
         // If this machine's own generation has risen, the others had given it up for dead.
         let own = roster.member(parts.member.id).map(|it| it.generation);
         let others = roster.members().iter().filter(|it| it.id != parts.member.id);
-        let present = others.filter(|it| list.desks.contains_key(&it.id));
-        let present = BTreeMap::from_iter(present.map(|it| (it.id, (own, it.generation))));
+        let present = BTreeMap::from_iter(others.map(|it| (it.id, (own, it.generation))));
         let anew =
             Vec::from_iter(present.keys().copied().filter(|id| met.get(id) != present.get(id)));
         met = present;
         anew.iter().for_each(|id| colleagues.links.forget(*id));
+        cards::review(&parts, &anew);
+        let now_has = list.desks.get(&parts.member.id).cloned();
+        let has_other_rights =
+            std::mem::replace(&mut rights, now_has).is_some_and(|it| Some(it) != rights);
         let is_presuming = colleagues.links.presumed().is_some();
         let in_reach = links::to_ask(&parts);
         let must_greet = parts.local.with_drive(|drive, _| {
             drive.set_colleagues_in_reach(in_reach);
-            anew.iter().for_each(|id| drive.handle_greeting(*id));
+            let doubted = met.keys().filter(|id| has_other_rights || anew.contains(id));
+            doubted.for_each(|id| drive.handle_greeting(*id));
             drive.must_greet()
         });
         ungreeted.extend(&anew);
-        if has_lost_hub && must_greet {
+        if has_other_rights || (has_lost_hub && must_greet) {
             ungreeted.extend(met.keys());
         }
-        if must_greet || is_online == Some(false) {
+        if has_other_rights || must_greet || is_online == Some(false) {
             std::mem::take(&mut ungreeted).into_iter().for_each(|it| greet(&parts, it));
         } else if is_online == Some(true) {
             ungreeted.clear();
@@ -66,13 +72,20 @@ pub(super) async fn run(parts: Arc<Parts>) {
 
 fn greet(parts: &Arc<Parts>, colleague: MachineId) {
     let own = parts.clone();
-    parts.spawn(async move {
-        take_answer(&own, colleague, links::call(&own, colleague, request(&own)).await);
-    });
+    parts.spawn(async move { exchange(&own, colleague).await });
+}
+
+pub(super) async fn exchange(parts: &Arc<Parts>, colleague: MachineId) {
+    take_answer(parts, colleague, links::call(parts, colleague, request(parts)).await);
+}
+
+pub(super) fn own(parts: &Parts) -> Greeting {
+    let list = parts.colleagues.list();
+    Greeting { issue: list.issue, card: list.card.clone() }
 }
 
 pub(super) fn request(parts: &Parts) -> Request {
-    Request::Greeting(parts.colleagues.list().issue)
+    Request::Greeting(own(parts))
 }
 
 pub(super) fn take_answer(
@@ -80,12 +93,20 @@ pub(super) fn take_answer(
     colleague: MachineId,
     answer: Result<Response, Unanswered>,
 ) {
-    if let Ok(Response::Greeting(theirs)) = answer {
-        compare_lists(parts, colleague, theirs);
+    match answer {
+        Ok(Response::Greeting(theirs)) => take(parts, colleague, theirs),
+        _ => cards::take(parts, colleague, None),
     }
 }
 
-pub(super) fn compare_lists(parts: &Arc<Parts>, colleague: MachineId, theirs: Issue) {
+pub(super) fn take(parts: &Arc<Parts>, colleague: MachineId, theirs: Greeting) {
+    cards::take(parts, colleague, theirs.card);
+    if parts.colleagues.list().desks.contains_key(&colleague) {
+        compare_lists(parts, colleague, theirs.issue);
+    }
+}
+
+fn compare_lists(parts: &Arc<Parts>, colleague: MachineId, theirs: Issue) {
     if theirs.may_know_more_than(parts.colleagues.list().issue) && !parts.hub.is_online() {
         let own = parts.clone();
         let fetching = async move {

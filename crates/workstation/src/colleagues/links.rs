@@ -1,4 +1,4 @@
-//! Calls to colleagues. One that has been silent for a second is passed over until it is heard again.
+//! Calls to colleagues. One that is silent for a second is passed over, and sooner from then on, but never unasked.
 //! One whose mount is restarting is waited for, as its locks and saves outlast that.
 
 use std::collections::{BTreeSet, HashMap};
@@ -19,6 +19,10 @@ use crate::Parts;
 /// A second in all. A pause of this process's own uses up only one tick.
 const SILENCE_TICK: Duration = Duration::from_millis(100);
 const SILENCE_TICKS: u32 = 10;
+/// For one that was silent last time, or while the whole network is.
+const SHORT_SILENCE_TICKS: u32 = 3;
+/// For this long after a pause of this process's own, what it believes of the network may be from before.
+const WAKING_TIME: Duration = Duration::from_secs(5);
 /// Five seconds in all. Gossip gives a machine up sooner than that, unless it is back.
 const RESTART_TICK: Duration = Duration::from_millis(20);
 const RESTART_TICKS: u32 = 250;
@@ -58,6 +62,8 @@ pub(super) enum Unanswered {
     Starting,
     /// It does not take this desk for a colleague.
     Estranged,
+    /// One of the two has turned the other's certificate away.
+    Untrusted,
 }
 
 impl Links {
@@ -114,7 +120,9 @@ pub(super) fn in_reach(parts: &Parts) -> BTreeSet<MachineId> {
 
 pub(super) fn to_ask(parts: &Parts) -> BTreeSet<MachineId> {
     let presumed = parts.colleagues.links.presumed().into_iter().flatten().copied();
-    presumed.filter(|id| *id != parts.member.id).chain(in_reach(parts)).collect()
+    let roster = parts.swarm.office().roster();
+    let all = presumed.chain(roster.members().iter().map(|it| it.id)).chain(in_reach(parts));
+    all.filter(|id| *id != parts.member.id).collect()
 }
 
 pub(super) fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
@@ -135,11 +143,18 @@ pub(super) async fn call(
     request: Request,
 ) -> Result<Response, Unanswered> {
     let links = &parts.colleagues.links;
-    // An unplugged machine's roster is slow to empty.
-    let is_unplugged = parts.swarm.silence().is_some() && links.caller(colleague).is_none();
-    let answer = match is_unplugged || links.state.lock().silent.contains(&colleague) {
-        true => Err(Unanswered::Silent),
-        false => call_anyway(parts, colleague, request).await,
+    let answer = loop {
+        let (began, stall) = (Instant::now(), parts.swarm.last_stall());
+        let has_woken = !stall.is_empty() && stall.end.elapsed() < WAKING_TIME;
+        // An unplugged machine's roster is slow to empty.
+        let is_unplugged = parts.swarm.silence().is_some() && links.caller(colleague).is_none();
+        let is_doubtful = is_unplugged || links.state.lock().silent.contains(&colleague);
+        let ticks = if is_doubtful && !has_woken { SHORT_SILENCE_TICKS } else { SILENCE_TICKS };
+        match call_anyway(parts, colleague, request.clone(), ticks).await {
+            // It may have been sent before the network went, with this machine asleep since.
+            Err(Unanswered::Silent) if !has_woken && parts.swarm.last_stall().end > began => {}
+            answer => break answer,
+        }
     };
     if matches!(answer, Err(Unanswered::Silent)) && links.state.lock().silent.insert(colleague) {
         parts.spawn(greet_until_heard(parts.clone(), colleague));
@@ -151,8 +166,9 @@ async fn call_anyway(
     parts: &Parts,
     colleague: MachineId,
     request: Request,
+    ticks: u32,
 ) -> Result<Response, Unanswered> {
-    let attempt = || call_once(parts, colleague, request.clone());
+    let attempt = || call_once(parts, colleague, request.clone(), ticks);
     outlast_restart(attempt, || is_awaited(parts, colleague)).await
 }
 
@@ -177,21 +193,25 @@ fn is_awaited(parts: &Parts, colleague: MachineId) -> bool {
     if parts.swarm.office().roster().member(colleague).is_none() {
         return links.presumed().is_some_and(|it| it.contains(&colleague));
     }
-    // The hub knows the locks of any other.
-    let may_object = !parts.hub.is_online() || links.state.lock().adrift.contains(&colleague);
-    may_object && parts.swarm.silence().is_none()
+    may_object(parts, colleague) && parts.swarm.silence().is_none()
+}
+
+/// The hub knows the locks of any other.
+pub(super) fn may_object(parts: &Parts, colleague: MachineId) -> bool {
+    !parts.hub.is_online() || parts.colleagues.links.state.lock().adrift.contains(&colleague)
 }
 
 async fn call_once(
     parts: &Parts,
     colleague: MachineId,
     request: Request,
+    ticks: u32,
 ) -> Result<Response, Unanswered> {
     let links = &parts.colleagues.links;
     let own = parts.swarm.office().roster().member(parts.member.id).map(|it| it.address);
     let (own, theirs) = own.zip(address_of(parts, colleague)).ok_or(Unanswered::Down)?;
     let silence = async {
-        for _ in 0..SILENCE_TICKS {
+        for _ in 0..ticks {
             sleep(SILENCE_TICK).await;
         }
     };
@@ -200,6 +220,7 @@ async fn call_once(
         answer = links.exchange((colleague, theirs), (own, request)) => match answer {
             Err(Error::NotOffered) => Err(Unanswered::TooOld),
             Err(Error::Unreachable { .. } | Error::Lost(_)) => Err(Unanswered::Down),
+            Err(Error::Untrusted(_) | Error::Refused(_)) => Err(Unanswered::Untrusted),
             Ok(Some(Response::Starting)) => Err(Unanswered::Starting),
             answer => answer.ok().flatten().ok_or(Unanswered::Estranged),
         },
@@ -214,7 +235,7 @@ async fn call_once(
 /// It may have missed a greeting, or a question that would have stood for one.
 async fn greet_until_heard(parts: Arc<Parts>, colleague: MachineId) {
     let answer = loop {
-        match call_anyway(&parts, colleague, greeting::request(&parts)).await {
+        match call_anyway(&parts, colleague, greeting::request(&parts), SILENCE_TICKS).await {
             Err(Unanswered::Silent) => {}
             answer => break answer,
         }

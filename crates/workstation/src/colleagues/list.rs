@@ -26,7 +26,9 @@ pub(super) async fn follow(parts: Arc<Parts>) {
     loop {
         parts.hub.online().await;
         let current = rosters.borrow_and_update().colleagues;
-        if current.is_none() || current == lists.borrow_and_update().issue.digest {
+        // A list from release 1 has no card.
+        let is_current = |list: &List| current == list.issue.digest && list.card.is_some();
+        if current.is_none() || is_current(&lists.borrow_and_update()) {
             tokio::select! {
                 changed = rosters.changed() => if changed.is_err() { return },
                 _ = lists.changed(), if current.is_some() => {}
@@ -56,7 +58,7 @@ fn change(parts: &Parts, edit: impl FnOnce(&mut List) -> bool) {
         let has_changed = edit(Arc::make_mut(list));
         if has_changed {
             let (table, value) = (Table::Colleagues, Some(codec::encode(&**list)));
-            super::locks::tell_rights(parts, list);
+            super::cards::tell_rights(parts, list);
             parts.local.journal.append([Write::Row { table, key: vec![0], value }]);
         }
         has_changed

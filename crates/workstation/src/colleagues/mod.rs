@@ -1,11 +1,12 @@
 //! The other desks of this office that share a project with this one, and what they say to each other
 //! while the hub is away.
 //!
-//! `list` keeps the hub's word on who they are, `greeting` decides when to speak to them, `links`
+//! `list` keeps the hub's word on who they are, and `cards` what it may lack. `greeting` decides when to speak to them, `links`
 //! calls them, and `protocol` answers. The rules for `locks` are the drive's. `desks` carries their saved
 //! work. A crash loses at most the list's last change, which the hub or a
 //! colleague gives again.
 
+mod cards;
 pub(crate) mod desks;
 mod greeting;
 mod links;
@@ -26,6 +27,7 @@ use crate::{Parts, Workstation};
 
 pub(crate) struct Colleagues {
     list: watch::Sender<Arc<List>>,
+    cards: cards::Cards,
     links: links::Links,
     desks: desks::Desks,
     /// As the drive has it. `None` until the hub has first answered, or failed to.
@@ -46,6 +48,7 @@ impl Colleagues {
         Ok(Self {
             links: links::Links::new(identity, list.desks.keys().copied().collect()),
             list: watch::Sender::new(list.into()),
+            cards: cards::Cards::default(),
             is_ready: AtomicBool::new(false),
             desks: desks::Desks::default(),
             is_online: watch::Sender::new(None),
@@ -63,7 +66,7 @@ impl Colleagues {
 }
 
 pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
-    locks::tell_rights(parts, &parts.colleagues.list());
+    cards::tell_rights(parts, &parts.colleagues.list());
     let to_ask = links::to_ask(parts);
     parts.local.with_drive(|drive, _| drive.set_colleagues_in_reach(to_ask));
     door.open(parts);

@@ -7,13 +7,13 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use rushes_drive::{LockAnswer, LockQuestion};
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::colleagues::{Colleagues as List, Issue};
+use rushes_hub_api::colleagues::{Card, Colleagues as List, Issue};
 use rushes_wire::{Priority, Protocol, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::desks::{self, DeskProtocol};
-use super::{greeting, links};
+use super::{cards, greeting, links};
 use crate::Parts;
 
 pub(super) struct ColleaguesProtocol;
@@ -25,20 +25,29 @@ impl Protocol for ColleaguesProtocol {
 
     /// With where the caller is reached, since gossip may not have said yet.
     type Request = (SocketAddr, Request);
-    /// `None` for a machine that is no colleague.
+    /// `None` for a machine that is no colleague, and has shown no card.
     type Response = Option<Response>;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    Greeting(Issue),
+    Greeting(Greeting),
     List,
     Lock(LockQuestion),
 }
 
+/// Release 1 reads and writes it as an [`Issue`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Greeting {
+    #[serde(flatten)]
+    pub issue: Issue,
+    #[serde(default)]
+    pub card: Option<Card>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Response {
-    Greeting(Issue),
+    Greeting(Greeting),
     List(List),
     Lock(LockAnswer),
     /// It does not know yet which locks its programs hold.
@@ -91,21 +100,37 @@ fn answer(
     address: SocketAddr,
     request: Request,
 ) -> Option<Response> {
-    let list = parts.colleagues.list();
-    list.desks.get(&caller).filter(|_| caller != parts.member.id)?;
+    let is_greeting = matches!(request, Request::Greeting(_));
+    if caller == parts.member.id || !(is_greeting || cards::is_known(parts, caller)) {
+        return None;
+    }
     links::note_call(parts, caller, address);
     if !matches!(&request, Request::Lock(question) if !question.is_from_offline()) {
         parts.colleagues.links.note_drift(caller, true);
     }
     match request {
         Request::Greeting(theirs) => {
+            greeting::take(parts, caller, theirs);
             parts.local.with_drive(|drive, _| drive.handle_greeting(caller));
-            greeting::compare_lists(parts, caller, theirs);
-            Some(Response::Greeting(list.issue))
+            Some(Response::Greeting(greeting::own(parts)))
         }
-        Request::List => list.shown_to(caller).map(Response::List),
+        Request::List => parts.colleagues.list().shown_to(caller).map(Response::List),
         Request::Lock(question) => Some(Response::Lock(
             parts.local.with_drive(|drive, now| drive.answer_colleague(now, caller, &question)),
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_format::codec::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn release_1_and_this_one_read_each_others_greetings() {
+        let issue = Issue { index: 7, digest: Some(u64::MAX) };
+        assert_eq!(decode::<Issue>(&encode(&Greeting { issue, card: None })).unwrap(), issue);
+        assert_eq!(decode::<Greeting>(&encode(&issue)).unwrap().issue, issue);
     }
 }

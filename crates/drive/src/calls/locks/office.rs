@@ -29,8 +29,10 @@ use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, 
 pub(super) struct Office {
     /// Each with its workstation's name.
     colleagues: BTreeMap<MachineId, (String, User)>,
-    /// Those that may have rights which that list lacks, by their own word.
+    /// Those that may have rights which that list lacks, by the hub's later word.
     claimants: BTreeMap<MachineId, (String, User)>,
+    /// Those that are in reach, and of whose rights nothing is known yet.
+    strangers: BTreeSet<MachineId>,
     attempts: Attempts,
     drift: Drift,
     /// Programs locked these exclusively under the last process, and colleagues have yet to be asked about them.
@@ -73,6 +75,24 @@ impl Drive {
             Some(claim) => self.locks.office.claimants.insert(id, claim),
             None => self.locks.office.claimants.remove(&id),
         };
+    }
+
+    /// A stranger is asked about every lock, and answered about none. The runtime must find out who it
+    /// is, and carry the question only if it [may](Self::may_ask).
+    pub fn set_stranger(&mut self, id: MachineId, is_stranger: bool) {
+        let strangers = &mut self.locks.office.strangers;
+        _ = if is_stranger { strangers.insert(id) } else { strangers.remove(&id) };
+    }
+
+    /// Whether it is an editor of the lock's project, and so may learn the names in the question.
+    pub fn may_ask(&self, colleague: MachineId, question: &LockQuestion) -> bool {
+        question.projects.iter().any(|it| self.locks.office.is_editor(colleague, *it))
+    }
+
+    /// The place's, and that in which the hub has the file.
+    fn projects_of_lock(&self, place: &Place, file: Option<FileId>) -> Vec<FileId> {
+        let hubs = file.and_then(|it| Some(self.mirror.entry(it)?.parent));
+        hubs.into_iter().chain([place.folder]).map(|it| self.contested_project(it)).collect()
     }
 
     pub(crate) fn colleague(&self, id: MachineId) -> Option<&User> {
@@ -223,10 +243,11 @@ impl Drive {
         if self.is_viewer(project) {
             return Ok(());
         }
-        let hubs = file.and_then(|it| Some(self.contested_project(self.mirror.entry(it)?.parent)));
+        let projects = self.projects_of_lock(place, file);
         let mut attempts = std::mem::take(&mut self.locks.office.attempts);
+        let office = &self.locks.office;
         let progress = attempts.advance(now.steady, lock.clone(), |it| {
-            hubs.iter().chain([&project]).any(|of| self.locks.office.is_editor(it, *of))
+            office.strangers.contains(&it) || projects.iter().any(|of| office.is_editor(it, *of))
         });
         self.locks.office.attempts = attempts;
         match progress {
@@ -268,6 +289,7 @@ impl Drive {
         let guarded = self.guarded_by(place, file.is_some());
         LockQuestion {
             way: self.lineage(place.folder).into_iter().rev().filter_map(step).collect(),
+            projects: self.projects_of_lock(place, file),
             name: place.name.clone(),
             file,
             broken: self.lock_file_deleted_at(&place.spot()),

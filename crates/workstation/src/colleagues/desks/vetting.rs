@@ -60,7 +60,7 @@ fn next_others(parts: &Parts, vetting: &Vetting) -> Vec<MachineId> {
 async fn learn_from(parts: &Arc<Parts>, colleague: MachineId) -> bool {
     let greeted = links::call(parts, colleague, greeting::request(parts)).await;
     let Ok(Response::Greeting(theirs)) = greeted else { return false };
-    if theirs.may_know_more_than(parts.colleagues.list().issue) {
+    if theirs.issue.may_know_more_than(parts.colleagues.list().issue) {
         let answer = links::call(parts, colleague, Request::List).await;
         let Ok(Response::List(later)) = answer else { return false };
         list::strike_by(parts, colleague, &later);
