@@ -76,7 +76,9 @@ fn check_cache(cache: &Path) -> Result<()> {
     std::fs::create_dir_all(cache).with_context(|| format!("cannot make {}", cache.display()))?;
     let cache = cache.canonicalize()?;
     let parents = std::fs::read_dir(format!("/proc/{}/fd", std::os::unix::process::parent_id()));
-    let mut open = parents.into_iter().flatten().flatten().flat_map(|it| it.path().read_link());
+    // The lock may be its own.
+    let Ok(parents) = parents else { return Ok(()) };
+    let mut open = parents.flatten().flat_map(|it| it.path().read_link());
     let is_taken = || {
         matches!(
             std::fs::File::open(&cache).map(|it| it.try_lock()),
