@@ -145,7 +145,19 @@ impl Drive {
         }
         let mut known = BTreeMap::new();
         let mut is_under = |folder: FileId| {
-            *known.entry(folder).or_insert_with(|| self.lineage(folder).contains(&under))
+            *known.entry(folder).or_insert_with(|| {
+                // Work in a folder that has given its name up lands in the one that has that now.
+                let is_succeeded = |it: &FileId| {
+                    let heir = self
+                        .mirror
+                        .kept
+                        .all
+                        .get(it)
+                        .and_then(|it| self.mirror.at(&it.place.spot()));
+                    heir.is_some_and(|it| self.lineage(under).contains(&it))
+                };
+                self.lineage(folder).iter().any(|it| *it == under || is_succeeded(it))
+            })
         };
         let mut moved = Vec::new();
         for (turn, op) in self.queue.ops.iter().filter(|(_, op)| !op.is_local() && !op.is_request())
@@ -157,7 +169,10 @@ impl Drive {
             }
         }
         for turn in moved {
-            self.queue.rewrite(turn, |op| op.ancestors.push(under));
+            self.queue.rewrite(turn, |op| {
+                op.ancestors.push(under);
+                op.moved_under.push(under);
+            });
         }
     }
 

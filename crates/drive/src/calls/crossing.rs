@@ -6,15 +6,41 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{FileId, Place};
+use rushes_ledger::{FileId, OpId, Place};
 
 use crate::state::queue::Op;
 use crate::{Drive, Errno, Need, Now, RenameClaim, Stop};
 
 /// Other programs wait for the verdict for as long as the rename does.
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// A call that found the folder at its new path has arrived by then.
+const CALL_IN_FLIGHT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Crossings {
+    /// Its rename has not returned, so no program has reached the folder by its new path.
+    awaited: Option<OpId>,
+    /// The last move that has kept a change out, its folder, and when. That program may be trying again.
+    last_in_the_way: Option<(OpId, FileId, Duration)>,
+}
 
 impl Drive {
+    /// The move `op` has been queued. What is written from now on to the files that are open in
+    /// `folder` is for the project where it shows, even if it turns out never to have been there.
+    pub(super) fn begin_crossing(&mut self, op: OpId, folder: FileId) {
+        self.crossings.awaited = Some(op);
+        self.mean_drafts_for(folder, None, self.highest_folder(folder));
+    }
+
+    fn mean_drafts_for(&mut self, folder: FileId, old: Option<FileId>, new: Option<FileId>) {
+        let drafts = self.drafts.all.iter().filter(|(_, draft)| {
+            draft.project == old && self.lineage(draft.place.folder).contains(&folder)
+        });
+        for id in Vec::from_iter(drafts.map(|(id, _)| *id)) {
+            self.drafts.relink(id, |draft| draft.project = new);
+        }
+    }
+
     /// Whether the move takes `folder` to another project, which needs the hub.
     pub(super) fn check_crossing(
         &mut self,
@@ -48,15 +74,27 @@ impl Drive {
 
     /// Why nothing may change at `place` yet, if it is in a folder that is changing project, or is one.
     pub(super) fn undecided_crossing(
-        &self,
+        &mut self,
         now: Now,
         place: &Place,
     ) -> Result<Option<&'static str>, Need> {
-        let Some(op) = self.crossing_over(place) else { return Ok(None) };
-        let waited = Duration::from_nanos(now.wall_ns.abs_diff(op.queued_ns));
-        match MAX_WAIT.checked_sub(waited).filter(|it| !it.is_zero() && self.can_commit()) {
-            Some(left) => Err(Need::Crossing { op: op.id, until: now.steady + left }),
+        let Some(&Op { id, file, queued_ns, .. }) = self.crossing_over(place) else {
+            let is_just_refused =
+                self.crossings.last_in_the_way.is_some_and(|(op, folder, time)| {
+                    now.steady < time + CALL_IN_FLIGHT
+                        && self.lately_refused.contains(&op)
+                        && self.lineage(place.folder).contains(&folder)
+                });
+            return Ok(
+                is_just_refused.then_some("its folder's move to another project was refused")
+            );
+        };
+        let waited = Duration::from_nanos(now.wall_ns.abs_diff(queued_ns));
+        let may_wait = self.crossings.awaited == Some(id) && self.can_commit();
+        match MAX_WAIT.checked_sub(waited).filter(|it| !it.is_zero() && may_wait) {
+            Some(left) => Err(Need::Crossing { op: id, until: now.steady + left }),
             None => {
+                self.crossings.last_in_the_way = Some((id, file, now.steady));
                 Ok(Some("its folder is moving to another project, and the hub has yet to answer"))
             }
         }
@@ -76,8 +114,27 @@ impl Drive {
     pub(super) fn confirm_crossing(
         &mut self,
         now: Now,
-        RenameClaim { step, from, to, .. }: &RenameClaim,
+        claim @ RenameClaim { step, node, to, .. }: &RenameClaim,
         is_patient: bool,
+    ) -> Result<(), Stop> {
+        if is_patient && self.queue.turn_of(*step).is_some() && self.awaits_decision(*step) {
+            return Err(Need::Decision(*step).into());
+        }
+        self.crossings.awaited.take_if(|it| it == step);
+        let result = self.end_crossing(now, claim);
+        // Its program has been told where the folder is.
+        if let Some(folder) = self.nodes.file(*node).filter(|_| self.queue.turn_of(*step).is_none())
+        {
+            let meant = self.highest_folder(to.folder).unwrap_or(folder);
+            self.mean_drafts_for(folder, Some(meant), self.doubted_project(folder));
+        }
+        result
+    }
+
+    fn end_crossing(
+        &mut self,
+        now: Now,
+        RenameClaim { step, from, to, .. }: &RenameClaim,
     ) -> Result<(), Stop> {
         let Some(turn) = self.queue.turn_of(*step) else {
             return match self.lately_refused.contains(step) {
@@ -85,9 +142,6 @@ impl Drive {
                 false => Ok(()),
             };
         };
-        if is_patient && self.awaits_decision(*step) {
-            return Err(Need::Decision(*step).into());
-        }
         let progress = &self.queue.ops[&turn].progress;
         let objection = match &progress.hold {
             Some(hold) => (Errno::Busy, format!("the hub would not move it yet: {hold}")),

@@ -4,7 +4,7 @@ use rushes_ledger::{DrivePath, FileId, Place};
 use rushes_programs::Succession;
 
 use crate::state::queue::{Action, Op};
-use crate::{Caller, Drive, Errno, Now, Stop};
+use crate::{Drive, Errno, Now, Stop};
 
 /// No system call takes a longer path.
 pub(super) const MAX_PATH_BYTES: usize = 4096;
@@ -42,15 +42,18 @@ impl Drive {
         stop
     }
 
-    /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
-    /// that had its path. The move waits for that, so nobody sees an outdated file there.
-    pub(super) fn queue_successions(&mut self, now: Now, by: &Caller, folder: FileId, to: &Place) {
-        for Succession { shown, replaced, base, doubted } in
-            self.judge_mut().successions(now, by, folder, to)
-        {
+    /// Has the hub judge each file of a folder that moves against the one that had its path. The move
+    /// waits for that, so nobody sees an outdated file there. If it is to another `project`, it comes first.
+    pub(super) fn queue_successions(
+        &mut self,
+        now: Now,
+        all: Vec<Succession>,
+        project: Option<FileId>,
+    ) {
+        for Succession { shown, replaced, base, doubted } in all {
             let op =
                 self.new_op(now, shown.file, Action::Succeed { at: shown.place, replaced, base });
-            self.queue.push(Op { outdated_base: doubted, ..op });
+            self.queue.push(Op { outdated_base: doubted, project, ..op });
         }
     }
 }

@@ -241,3 +241,92 @@ fn a31_nor_does_a_file_that_was_open_or_one_whose_folder_had_been_in_the_project
         assert_eq!(hub.history("p/shots/notes"), ["for everyone"]);
     }
 }
+
+#[test]
+fn a42_a_move_that_fails_leaves_the_folder_in_its_way_and_one_that_commits_replaces_it() {
+    for is_stuck in [false, true] {
+        let (hub, mut a, _b) = studio();
+        a.mkdir("closed/shots").unwrap();
+        a.sync();
+        if is_stuck {
+            a.stall_uploads_from = 10;
+            a.write(&process(), "p/shots/render", "a long upload");
+        }
+        let claim = begin(&mut a);
+        a.run();
+        assert_eq!(confirm(&mut a, &claim, false).is_err(), is_stuck);
+        a.stall_uploads_from = u64::MAX;
+        a.sync();
+        assert!(hub.entry("closed/shots").is_folder());
+        assert_eq!(a.names("closed/shots").is_empty(), is_stuck);
+    }
+}
+
+#[test]
+fn a42_what_is_written_under_the_new_path_of_a_refused_move_stays_out_of_the_old_project() {
+    let ((hub, mut a, mut b), editor) = (studio(), process());
+    let opened = a.open_empty(&editor, "p/shots/script").unwrap();
+    let (shots, name) = (a.stat("p/shots").unwrap().node, Name::new("ending").unwrap());
+    a.divert_next_batch = true;
+    let claim = begin(&mut a);
+    a.run();
+    assert_eq!(confirm(&mut a, &claim, false), Err(Errno::Offline));
+    a.put(&opened, "secret");
+    let is_refused = |a: &mut Station| {
+        matches!(a.drive.make_folder(a.now(), shots, &name, 0o755), Err(Stop::Refused(_)))
+    };
+    assert!(is_refused(&mut a));
+    b.rename(&process(), "p/shots", "p/takes").unwrap();
+    b.sync();
+    a.disconnect();
+    a.connect();
+    a.sync();
+    a.close(&editor, &opened);
+    a.sync();
+    assert!(!has_anywhere(&hub, "script") && a.drive.saves_kept_here().len() == 1);
+}
+
+#[test]
+fn y4_a_file_that_a_move_to_another_project_has_outdated_conflicts_only_once_it_is_there() {
+    for is_stuck in [false, true] {
+        let ((hub, mut a, mut b), editor) = (studio(), process());
+        b.mkdir("closed/shots").unwrap();
+        b.write(&process(), "closed/shots/cut", "first");
+        sync(&mut b, &mut a);
+        a.read(&editor, "closed/shots/cut");
+        b.write(&process(), "closed/shots/cut", "secret");
+        sync(&mut b, &mut a);
+        if is_stuck {
+            a.stall_uploads_from = 10;
+            a.write(&process(), "p/shots/render", "a long upload");
+        }
+        a.rename(&editor, "closed/shots", "closed/old").unwrap();
+        a.rename(&editor, "p/shots", "closed/shots").unwrap();
+        let (closed, name) = (a.stat("closed").unwrap().node, Name::new("shots").unwrap());
+        let claim = a.drive.rename_claim(a.now(), closed, &name).unwrap();
+        a.run();
+        assert_eq!(confirm(&mut a, &claim, !is_stuck).is_err(), is_stuck);
+        a.stall_uploads_from = u64::MAX;
+        sync(&mut a, &mut b);
+        match is_stuck {
+            true => assert!(hub.history("p/shots/cut") == ["v1"] && !b.was_told("replaced")),
+            false => assert_eq!(hub.conflicts(), ["/closed/shots/cut"]),
+        }
+    }
+}
+
+#[test]
+fn y4_a_sync_of_the_project_that_a_folder_has_gone_to_does_not_send_its_queued_work_there() {
+    let (hub, mut a, mut b) = studio();
+    let (project, access) = (hub.entry("closed").id, Some(Access::Viewer));
+    hub.manage(Action::Grant { user: "client".into(), project, access });
+    a.stall_uploads_from = 1;
+    a.write(&process(), "p/shots/fees", "secret");
+    b.rename(&process(), "p/shots", "closed/shots").unwrap();
+    b.sync();
+    a.run();
+    a.drive.note_moved_under(project);
+    a.stall_uploads_from = u64::MAX;
+    a.sync();
+    assert_eq!(hub.history("p/shots/fees"), ["secret"]);
+}
