@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::folders::Site;
-use super::{Op, Step, invalid};
+use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SIDES;
 use crate::rows::RowsMut;
 use crate::tree::{Stored, Tree};
@@ -206,16 +206,24 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(())
     }
 
-    /// Its folder has gone to another project since it was deleted, so it comes back at the top of its own.
-    fn site_left_behind(&mut self, op: &Op, deleted: &Stored) -> Result<Site, Refusal> {
-        let project = self.tables.project_of_stored(deleted);
-        op.caller.require(Access::Viewer, project)?;
-        let site = self.site(project).map_err(|_| Refusal::NotFound)?;
-        // The whole project may have been moved into that very folder.
-        match site.ancestors.contains(&deleted.entry.id) {
-            true => Ok(self.site_of(deleted)),
-            false => Ok(site),
+    /// Where a restore of that version puts `old`. It gets no new reader by that.
+    fn site_to_restore(&mut self, op: &Op, old: &Stored, version: u64) -> Result<Site, Refusal> {
+        if self.rules < crate::Rules::Ninth {
+            return Ok(self.site_of(old));
         }
+        let (own, present) = (self.tables.project_of_stored(old), self.project(&old.entry));
+        // It may come back in a later project of that name, and so leave its own.
+        op.caller.require(Access::Editor, own)?;
+        let item = self.tables.version(old.entry.id, version);
+        let is_there = item.is_some_and(|it| it.content.is_some() && it.expired.is_none());
+        if !(is_there && self.would_expose(own, present)) {
+            return Ok(self.site_of(old));
+        }
+        self.stand_in_for_deleted(op, old).map_err(|stop| match stop {
+            Stop::Refused(refusal) => refusal,
+            Stop::Held(Hold::Reserved(by)) => Refusal::Reserved(by),
+            Stop::Held(_) => Refusal::NotFound,
+        })
     }
 
     pub(super) fn restore(
@@ -230,15 +238,8 @@ impl<T: TablesMut> Step<'_, T> {
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
         let project = self.project(&old.entry);
         op.caller.require(Access::Viewer, project)?;
-        let site = match self.belongs_to(&old, project) {
-            true => self.site_of(&old),
-            false => self.site_left_behind(op, &old)?,
-        };
+        let site = self.site_to_restore(op, &old, version)?;
         op.caller.require(Access::Editor, site.project(id, is_folder))?;
-        // It may come back in a later project of that name, and so leave its own.
-        if self.rules >= crate::Rules::Ninth {
-            op.caller.require(Access::Editor, self.tables.project_of_stored(&old))?;
-        }
         self.require_unreserved_name(op.caller, &site.ancestors, id, &old.entry.name)
             .map_err(Refusal::Reserved)?;
         let item = self.tables.version(id, version).filter(|item| item.content.is_some());

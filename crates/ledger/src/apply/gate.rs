@@ -44,7 +44,11 @@ impl<T: TablesMut> Step<'_, T> {
         known: &[FileId],
     ) -> bool {
         let Some(&to) = self.lineage(folder).ids.first() else { return false };
-        let is_project = |id: FileId| self.tables.lineage(id).ids == [id];
+        // A whole project may have been moved into another.
+        let is_project = |id: FileId| {
+            self.tables.lineage(id).ids == [id]
+                || self.former_places(id).iter().any(|it| it.folder == FileId::ROOT)
+        };
         !known.contains(&to)
             && known.iter().any(|&from| {
                 is_project(from)

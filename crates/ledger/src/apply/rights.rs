@@ -4,6 +4,8 @@
 //! folder there, no access is coming, so they land in a folder of the same name where it was. So they
 //! do if that project has a reader whom the one that they were meant for has not.
 
+use std::borrow::Cow;
+
 use super::folders::Site;
 use super::projects::is_remade_as;
 use super::sources::part_of_work;
@@ -52,6 +54,11 @@ impl<T: TablesMut> Step<'_, T> {
     fn place_on_arrival(&self, folder: FileId, project: FileId) -> Option<Place> {
         let row: (FileId, Place) = self.tables.row(&keys::place_on_arrival(folder))?;
         (row.0 == project).then_some(row.1)
+    }
+
+    /// The latest first.
+    pub(super) fn former_places(&self, folder: FileId) -> Vec<Place> {
+        self.tables.row(&keys::former_places(folder)).unwrap_or_default()
     }
 
     pub(super) fn has_former_place(&self, folder: FileId) -> bool {
@@ -125,7 +132,7 @@ impl<T: TablesMut> Step<'_, T> {
         // A colleague may have moved it here from that project.
         let mut left = Vec::new();
         for &id in &lineage.ids {
-            let places: Vec<Place> = self.tables.row(&keys::former_places(id)).unwrap_or_default();
+            let places = self.former_places(id);
             for place in places {
                 // The folder that it left may itself have moved since.
                 if place.folder != FileId::ROOT && known.contains(&place.folder) {
@@ -197,7 +204,11 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(None);
         }
         if self.is_allowed(op, sent) {
-            return self.as_kept_in_project(op, sent, known);
+            let change = self.as_kept_in_project(op, submission);
+            if let Err(Stop::Refused(refusal @ Refusal::Moved)) = &change {
+                self.tell_by_known_path(op, submission, refusal);
+            }
+            return change;
         }
         let change = self.as_left_behind(op, sent, known);
         if let Err(Stop::Refused(refusal)) = &change {
@@ -210,27 +221,55 @@ impl<T: TablesMut> Step<'_, T> {
     fn as_kept_in_project(
         &mut self,
         op: &Op,
-        sent: &Change,
-        known: &[FileId],
+        submission: &Submission,
     ) -> Result<Option<Change>, Stop> {
-        if self.rules < crate::Rules::Ninth
-            || !places(sent).any(|it| self.has_left_for_others(op, it.folder, known))
-        {
+        if self.rules < crate::Rules::Ninth {
             return Ok(None);
         }
+        let sent = &submission.operation.change;
+        let known = &*self.known_as_they_are(sent, &submission.ancestors);
+        let Some(left) = folders_of(sent).find(|it| self.has_left_for_others(op, *it, known))
+        else {
+            return Ok(self.as_back_from_detour(op, sent));
+        };
+        // Its project is none any more, and the sender may make no other.
+        let was_project =
+            |id: &FileId| self.former_places(*id).iter().any(|it| it.folder == FileId::ROOT);
+        if known.iter().any(was_project)
+            && !op.caller.user.may_create_projects()
+            && self.former(op, left, known).ok().is_none_or(|it| it.place.folder == FileId::ROOT)
+        {
+            return Err(self.refuse_as_strayed(op, submission));
+        }
         let mut change = sent.clone();
-        // What has landed in a stand-in is found there. What went with the folder is changed there.
+        // What has landed in a stand-in is found there. What went along takes no name or value from here.
         let to = match &mut change {
             Change::Put(put) => {
                 put.from.take_if(|it| self.find_source(op, it, known).is_err());
                 Some(&mut put.at)
             }
             Change::MakeFolder { place, .. } => Some(place),
-            Change::Move { from, to, .. } => self.find_source(op, from, known).ok().map(|()| to),
-            Change::MoveFolder { folder, to, .. } => {
-                (!self.has_left_for_others(op, *folder, known)).then_some(to)
+            Change::Move { from, to, .. } => {
+                self.find_source(op, from, known).map_err(|_| Refusal::Moved)?;
+                Some(to)
             }
-            Change::Clear(seen) | Change::SetAttributes { of: seen, .. } => {
+            Change::MoveFolder { folder, from, to }
+                if !self.has_left_for_others(op, *folder, known) =>
+            {
+                from.folder = self.stand_in(op, from.folder, known)?;
+                Some(to)
+            }
+            Change::MoveFolder { .. } => return Err(Refusal::Moved.into()),
+            Change::SetFolderAttributes { patch, .. } if !patch.xattrs.is_empty() => {
+                return Err(Refusal::Moved.into());
+            }
+            Change::SetAttributes { of, patch } => {
+                if self.find_source(op, of, known).is_err() && !patch.xattrs.is_empty() {
+                    return Err(Refusal::Moved.into());
+                }
+                None
+            }
+            Change::Clear(seen) => {
                 _ = self.find_source(op, seen, known);
                 None
             }
@@ -240,6 +279,27 @@ impl<T: TablesMut> Step<'_, T> {
             to.folder = self.stand_in(op, to.folder, known)?;
         }
         Ok(Some(change))
+    }
+
+    /// `known`, without the project that `change` is in now if the sender knew that as a folder of another.
+    fn known_as_they_are<'k>(&mut self, change: &Change, known: &'k [FileId]) -> Cow<'k, [FileId]> {
+        let mut projects =
+            Vec::from_iter(folders_of(change).map(|it| self.lineage(it).ids.first().copied()));
+        projects.dedup();
+        let was_folder = |it: &Place| it.folder != FileId::ROOT && known.contains(&it.folder);
+        match projects[..] {
+            [Some(project)]
+                if self.former_places(project).iter().any(was_folder)
+                    && self.knows_another_project(project, known) =>
+            {
+                known.iter().copied().filter(|it| *it != project).collect()
+            }
+            _ => known.into(),
+        }
+    }
+
+    fn knows_another_project(&mut self, project: FileId, known: &[FileId]) -> bool {
+        known.iter().any(|&id| self.lineage(id).ids.first().is_some_and(|it| *it != project))
     }
 
     /// What the sender deleted or renamed is out of its sight, so only its own path may be named.
@@ -338,7 +398,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (&project, &last) = project.zip(lineage.ids.last()).ok_or(Hold::Forbidden)?;
         let (mut id, mut below) = (last, Vec::new());
         for _ in 0..MAX_FOLDER_DEPTH {
-            let places: Vec<Place> = self.tables.row(&keys::former_places(id)).unwrap_or_default();
+            let places = self.former_places(id);
             let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
             if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
                 return Ok(Former { place, below });
@@ -370,12 +430,56 @@ impl<T: TablesMut> Step<'_, T> {
         if folder == FileId::ROOT || self.takes_work(op, folder, known) {
             return Ok(folder);
         }
-        let Former { place, below } = self.former(op, folder, known)?;
+        let former = self.former(op, folder, known)?;
+        self.make_way(op, folder, former, true)
+    }
+
+    /// Where `deleted` comes back, if its folder has since gone to a project with other readers: at
+    /// the path that it had in its own.
+    pub(super) fn stand_in_for_deleted(&mut self, op: &Op, deleted: &Stored) -> Result<Site, Stop> {
+        let (own, present) = (self.tables.project_of_stored(deleted), self.project(&deleted.entry));
+        let (mut id, mut below) = (deleted.entry.parent, Vec::new());
+        let mut former = None;
+        while former.is_none() && id != FileId::ROOT && below.len() < MAX_FOLDER_DEPTH {
+            let is_own =
+                |it: &Place| self.tables.lineage(it.folder).ids.first().unwrap_or(&id) == &own;
+            former = self.former_places(id).into_iter().find(is_own);
+            let place = self
+                .place_on_arrival(id, present)
+                .or_else(|| Some(self.tables.stored(id)?.entry.place()));
+            let Some(Place { folder, name }) = place.filter(|_| former.is_none()) else { break };
+            below.insert(0, name);
+            id = folder;
+        }
+        // Its way is not on record, and the names that it has now may be the other project's secret.
+        let former = former
+            .map(|place| Former { place, below })
+            .or_else(|| self.unrecorded_place(op, deleted.entry.parent, &[own]));
+        let former = former
+            .filter(|it| it.place.folder != FileId::ROOT || op.caller.user.may_create_projects());
+        let folder =
+            self.make_way(op, deleted.entry.parent, former.ok_or(Refusal::Forbidden)?, false)?;
+        self.site(folder)
+    }
+
+    /// Finds or makes the folders that stand in for `folder`.
+    fn make_way(
+        &mut self,
+        op: &Op,
+        folder: FileId,
+        former: Former,
+        is_told: bool,
+    ) -> Result<FileId, Stop> {
+        let Former { place, below } = former;
         [place.name].into_iter().chain(below).try_fold(place.folder, |above, name| {
             let site = self.site(above)?;
-            let name = match self.file_at(&site, &name) {
-                Some(_) => name.with_note(&op.caller.author.user),
-                None => name,
+            // A project that has taken the name may be anybody's.
+            let is_shared =
+                |it: &Stored| above == FileId::ROOT && self.would_expose(folder, it.entry.id);
+            let is_taken = |it: Stored| !it.entry.is_folder() || is_shared(&it);
+            let name = match self.occupant(&site, &name).is_some_and(is_taken) {
+                true => name.with_note(&op.caller.author.user),
+                false => name,
             };
             if let Some(there) = self.occupant(&site, &name).filter(|it| it.entry.is_folder()) {
                 return Ok(there.entry.id);
@@ -386,7 +490,9 @@ impl<T: TablesMut> Step<'_, T> {
             let attributes = Attributes { mode: 0o755, ..Attributes::default() };
             let made = self.add_folder(op, &site, id, Place { folder: above, name }, &attributes);
             self.revived.push(made.entry.id);
-            self.tell_sender(op, &made, NoticeKind::NotFollowed);
+            if is_told {
+                self.tell_sender(op, &made, NoticeKind::NotFollowed);
+            }
             Ok(made.entry.id)
         })
     }
@@ -404,4 +510,10 @@ impl<T: TablesMut> Step<'_, T> {
         seen.at.folder = file.ok_or(Refusal::NotFound)?.entry.parent;
         Ok(())
     }
+}
+
+/// Those whose names or attributes it changes.
+fn folders_of(change: &Change) -> impl Iterator<Item = FileId> {
+    let own = subject(change).filter(|_| matches!(change, Change::SetFolderAttributes { .. }));
+    places(change).map(|it| it.folder).chain(own)
 }

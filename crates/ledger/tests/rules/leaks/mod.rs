@@ -178,7 +178,7 @@ fn y4_a_project_that_has_taken_anothers_name_gets_none_of_its_queued_work() {
 #[test]
 fn y6_what_was_deleted_stays_in_its_project_whichever_edition_deleted_it() {
     for rules in [Rules::Eighth, Rules::LATEST] {
-        let (mut studio, closed, cut) = studio();
+        let (mut studio, _, cut) = studio();
         let inner = studio.folder(A, cut.id, "inner");
         let pay = studio.create(A, inner.id, "pay", SECRET);
         let fees = studio.folder(A, cut.id, "fees");
@@ -197,7 +197,8 @@ fn y6_what_was_deleted_stays_in_its_project_whichever_edition_deleted_it() {
         let refill = studio.commit(A, refill);
         studio.commit(A, delete_of(&refill));
         assert!(in_guests_reach(&studio).1.contains(&2));
-        assert_eq!(studio.commit(A, restore).parent, closed);
+        let back = studio.commit(A, restore).id;
+        assert_eq!(studio.file(back).path.to_string(), "/closed/cut/inner/pay");
         assert_private(&studio);
     }
 }
@@ -321,4 +322,73 @@ fn z47_a_deleted_project_comes_back_as_itself_if_its_namesake_has_other_readers(
         assert_eq!(studio.commit(A, Change::Restore { file, version: 1, base: None }).id, file);
     }
     assert_private(&studio);
+}
+
+#[test]
+fn z63_queued_work_stays_behind_when_a_whole_project_moves_or_a_folder_becomes_one() {
+    for (is_whole, may_make_projects) in [(true, true), (true, false), (false, true)] {
+        let (mut studio, closed, cut) = studio();
+        for project in [closed, studio.project] {
+            let (user, access) = ("ann".into(), Some(Access::Editor));
+            studio.manage(HUB, Action::Grant { user, project, access });
+        }
+        let save = studio.creation(cut.id, "budget", SECRET);
+        let save = queued(&mut studio, save);
+        if is_whole {
+            studio.commit(A, rename_of(&studio.file(closed).entry, studio.project, "pitch"));
+        } else {
+            studio.commit(A, rename_of(&cut, FileId::ROOT, "cut"));
+            crate::outsiders::grant(&mut studio, cut.id, Some(Access::Viewer));
+        }
+        let all_projects = Some(may_make_projects);
+        studio.manage(HUB, Action::SetUser { user: "ann".into(), admin: None, all_projects });
+        let path =
+            studio.resend(A, &save).unwrap().file().map(|it| studio.file(it).path.to_string());
+        assert_eq!(path.as_deref(), may_make_projects.then_some("/closed/cut/budget"));
+        assert_private(&studio);
+    }
+}
+
+#[test]
+fn z65_z67_queued_names_and_attributes_do_not_follow_and_a_stand_ins_own_folder_is_renamed() {
+    let (mut studio, _, cut) = studio();
+    let (file, inner) = (studio.create(A, cut.id, "a", 1), studio.folder(A, cut.id, "inner"));
+    let xattrs = [(ByteBuf::from(*b"user.fee"), Some(ByteBuf::from(*b"9")))].into();
+    let patch = AttributePatch { xattrs, ..AttributePatch::default() };
+    let refused = [
+        rename_of(&file, cut.id, "secret"),
+        rename_of(&inner, cut.id, "secrets"),
+        Change::SetAttributes { of: seen(&file), patch: patch.clone() },
+        Change::SetFolderAttributes { folder: inner.id, patch },
+    ];
+    let (folder, making) = studio.making(cut.id, "draft");
+    let (from, to) = (place(cut.id, "draft"), place(cut.id, "final"));
+    let own = [making, Change::MoveFolder { folder, from, to }].map(|it| queued(&mut studio, it));
+    let ancestors = way_to(&studio, inner.id).0;
+    let refused =
+        refused.map(|it| Submission { ancestors: ancestors.clone(), ..queued(&mut studio, it) });
+    studio.commit(B, rename_of(&cut, studio.project, "cut"));
+    for sent in &refused {
+        assert_eq!(studio.resend(A, sent), Ok(Verdict::Refused(Refusal::Moved)));
+    }
+    studio.submit(A, &own);
+    assert_eq!(studio.file(folder).path.to_string(), "/closed/cut/final");
+}
+
+#[test]
+fn z68_a_writer_whose_saves_were_on_their_way_when_its_folder_moved_conflicts_only_with_others() {
+    for has_rival in [false, true] {
+        let (mut studio, _, cut) = studio();
+        let first = studio.create(A, cut.id, "log", 1);
+        let (mut log, mut sent) = (first.clone(), Vec::new());
+        for tag in [2, 3] {
+            sent.push(queued(&mut studio, save_of(&log, tag)));
+            log.made_by = sent[sent.len() - 1].operation.id;
+        }
+        studio.commit(B, rename_of(&cut, studio.project, "cut"));
+        has_rival.then(|| studio.commit(B, save_of(&first, 9)));
+        studio.submit(A, &sent);
+        let next = queued(&mut studio, save_of(&log, 4));
+        assert_eq!(studio.resend(A, &next) == Ok(Verdict::Committed { file: log.id }), !has_rival);
+    }
 }
