@@ -10,6 +10,7 @@
 | `crowded` | The same | The same, with nearly everyone on three names, and many slow saves, renames and restores | The same |
 | `calls` | The same | Editors, their children, commands and shells make single calls at random: read, peek, append, truncate, lock, sync, rename, unlink and resolve, on sibling, backup, temporary and lock names | The same, without old disks and restored hubs |
 | `recording` | The same | Recorders append and rewrite headers in a live folder, while others follow, rename and delete | As `calls` |
+| `twins` | The same | Everyone makes equal files at the same names, and keeps, deletes, renames or replaces theirs | As `editing`, without old disks and restored hubs |
 | `collecting` | The collector, its lists and the ledger | Four desks save the same few blocks, with every kind of receipt, for 70 days | Late DELETEs; collectors, stores and holders paused for weeks; absent laptops; restores |
 | `office` | Placement, repair and office receipts | Large saves commit on office receipts, and are archived | Machines that crash, fill up, are cut off or are destroyed, also at the instant of commit; late gossip and false suspicions; ports that change speed; lost messages; a store or hub that is down, the store for up to an hour; whole-office power cuts and shutdowns; an uplink cut under another office's reader |
 

@@ -19,3 +19,4 @@ But it covers neither a rename over the link nor a link that is pointed elsewher
 **Since.** With [Silence needs proof](../silence-needs-proof.md), the other user is always told. There is still no conflict, which `known_bug_o121_*` ask for.
 
 **Since release 2.** A link that is removed or replaced on this workstation leaves its lead at once (`rules/leads.rs`), so the first case conflicts.
+When another user points the link elsewhere, that lead passes to the new target at once, and a version that a neighbour saved there counts as missed. Both tests now pass.

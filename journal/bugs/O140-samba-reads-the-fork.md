@@ -42,3 +42,15 @@ While the data is being replaced, changes to the fork stay in the queue. They th
 
 **Left.** A fork that is closed before its data is opened is a save by itself. So is any fork after a restart of the mount, or with `--wait-for-hub`, where its `close` would wait for ever.
 A fork that is emptied in one open and filled in the next is an empty version in between.
+
+## A named stream outlasts a lost client
+
+**Showed.** A client opened a stream to replace it and dropped off. The stream was empty, and attributes have no history.
+
+**Cause.** Samba empties the attribute at the open, and a stream's close never reaches the mount.
+
+**Fix.** The mount watches Samba until the stream is written or the file is no longer open. If Samba then leaves the share without having answered a close, the old value is put back and the person is told.
+
+**Test.** `smb::clients::o140_a_stream_*`.
+
+**Left.** The stream shows as empty meanwhile. It stays so if the mount stops then, if it may not inspect Samba's connections, or if other answers pass for that of the close. A stream that is cut off between two writes keeps the first.

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(crate) use rushes_programs::Opens;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -199,12 +199,22 @@ pub(crate) fn has_lost_its_client(thread: u32) -> bool {
 
 /// Whether the process has a file of that name open on a mount that has stopped.
 pub(crate) fn has_on_dead_mount(pid: u32, name: &[u8]) -> bool {
+    let is_dead =
+        |link| nix::sys::statfs::statfs(&link).is_err_and(|it| it == nix::Error::ENOTCONN);
+    links_to(pid, name).any(is_dead)
+}
+
+/// Whether the process has any file of that name open.
+pub(crate) fn has_by_name(pid: u32, name: &[u8]) -> bool {
+    links_to(pid, name).next().is_some()
+}
+
+fn links_to(pid: u32, name: &[u8]) -> impl Iterator<Item = PathBuf> {
     let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    entries.map(|it| it.path()).any(|link| {
-        let path = fs::read_link(&link).unwrap_or_default();
+    entries.map(|it| it.path()).filter(move |link| {
+        let path = fs::read_link(link).unwrap_or_default();
         let last = path.file_name().unwrap_or_default().as_encoded_bytes();
         // A name that could not be looked up again shows as deleted.
         last.strip_suffix(b" (deleted)").unwrap_or(last) == name
-            && nix::sys::statfs::statfs(&link).is_err_and(|it| it == nix::Error::ENOTCONN)
     })
 }

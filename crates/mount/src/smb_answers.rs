@@ -13,10 +13,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rushes_ledger::Name;
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use tokio::time::{sleep, timeout};
 
-use crate::descriptors::sockets_of;
+use crate::descriptors::{has_by_name, sockets_of};
 use crate::kernel_waits;
 use crate::process::{read_text, status_of};
 use crate::savers::pidfd_of;
@@ -28,7 +29,11 @@ const SIZES: [Sizes; 2] =
 /// The bytes of more other responses than this may as well be an answer and its sequel.
 const MAX_SURE_OTHERS: u64 = 2;
 
+/// The least that answers an open.
+const OPEN_BYTES: u64 = 152;
+
 const INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL_WHILE_OPEN: Duration = Duration::from_millis(200);
 
 struct Sizes {
     refusal: u64,
@@ -145,6 +150,36 @@ impl Answer {
             }
         };
         timeout(Self::MAX_WAIT, sent).await.is_ok() && (self.connections.is_none() || has_sent())
+    }
+
+    /// For a request that opens the file `name`, whose close never reaches the mount. Whether Samba
+    /// gives that up and leaves, with no answer to a `close`. It stops looking unless `matters`.
+    pub async fn is_abandoned(&self, name: &Name, matters: impl Fn() -> bool) -> bool {
+        let Some(connections) = &self.connections else { return false };
+        let sent = || {
+            let since = |(socket, before): &(OwnedFd, u64)| {
+                bytes_written(socket).unwrap_or_default().saturating_sub(*before)
+            };
+            connections.iter().map(since).sum::<u64>()
+        };
+        let (pid, mut while_open, mut interval) = (self.pid, OPEN_BYTES, INTERVAL);
+        while matters() {
+            let (before, name) = (sent(), name.clone());
+            let is_open = kernel_waits::PROCESSES.run(move || has_by_name(pid, name.as_bytes()));
+            if !is_open.await.unwrap_or_default() {
+                break;
+            }
+            while_open = while_open.max(before);
+            sleep(interval).await;
+            interval = MAX_INTERVAL_WHILE_OPEN.min(2 * interval);
+        }
+        let is_answered = || sent() >= while_open + SIZES[0].close;
+        let end = async {
+            while matters() && !is_answered() && !self.has_left() {
+                sleep(INTERVAL).await;
+            }
+        };
+        timeout(Self::MAX_WAIT, end).await.is_ok() && matters() && !is_answered()
     }
 
     fn is_idle(&self) -> bool {

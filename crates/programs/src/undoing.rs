@@ -95,12 +95,22 @@ pub fn undoes(files: [&[u8]; 3], common_bytes: u64) -> Suspicion {
         let places = places_of_new_lines(lines[1].clone(), &counts);
         !places.is_disjoint(&places_of_new_lines(lines[2].clone(), &counts))
     };
+    let in_place = (!is_binary).then(|| Fates::in_place(lines.clone(), &counts)).flatten();
+    let in_place = in_place.unwrap_or_default();
     let unproven = if is_binary { Suspicion::Unknown } else { Suspicion::None };
     let Fates { kept, dropped, put_back, rewritten, .. } = fates;
-    if fates.are_none() || (kept > 0 && kept >= dropped) && kept * NOISE > put_back {
+    if !in_place.are_none() && in_place.dropped + in_place.put_back == 0 {
+        Suspicion::None
+    } else if is_built_on_earlier && (kept > 0 || fates.are_none()) && in_place.are_reverted() {
+        // It has made their change too, but in another place.
+        Suspicion::Likely
+    } else if fates.are_none() || (kept > 0 && kept >= dropped) && kept * NOISE > put_back {
         Suspicion::None
     } else if !is_built_on_earlier || kept * NOISE > put_back {
         unproven
+    } else if kept > 0 && !is_binary {
+        // However many lines name its machine, an honest save puts them all back.
+        Suspicion::Likely
     } else if put_back > 0 {
         fates.weigh_what_is_put_back()
     } else if rewritten > 0 {
@@ -189,6 +199,36 @@ impl Fates {
         fates
     }
 
+    /// Tells like lines apart by the last one before them that each file has just once.
+    fn in_place<'a>(
+        files: [impl Iterator<Item = &'a [u8]>; 3],
+        counts: &HashMap<&[u8], [usize; 3]>,
+    ) -> Option<Self> {
+        let placed = files.map(|lines| {
+            let mut landmark = &[][..];
+            lines.filter_map(move |line| {
+                let is_landmark = counts[line] == [1; 3];
+                landmark = if is_landmark { line } else { landmark };
+                (!is_landmark).then_some((landmark, line))
+            })
+        });
+        let mut fates = Self::default();
+        for [old, theirs, new] in count(placed)?.into_values() {
+            *match () {
+                () if old == theirs => continue,
+                () if theirs > old && new > old => &mut fates.kept,
+                () if theirs > old => &mut fates.dropped,
+                () if new >= old => &mut fates.put_back,
+                () => &mut fates.rewritten,
+            } += 1;
+        }
+        Some(fates)
+    }
+
+    fn are_reverted(self) -> bool {
+        self.dropped > 0 && self.put_back > 0 && self.kept + self.rewritten == 0
+    }
+
     fn are_none(self) -> bool {
         self.kept + self.dropped + self.put_back + self.rewritten == 0
     }
@@ -255,6 +295,35 @@ mod tests {
         ] {
             assert_eq!(compare(files, "\n"), expected, "{files:?}");
         }
+    }
+
+    #[test]
+    fn z70_z73_like_lines_are_told_apart_by_their_places() {
+        for (files, expected) in [
+            (["a off b on", "a on b on", "a on b off"], Suspicion::None),
+            (["a off b off", "a on b off", "a off b on"], Suspicion::Likely),
+            (["a off b off c on", "a on b off c on", "a off b on c on"], Suspicion::Likely),
+            (["a off b off", "a on b off", "b off a on"], Suspicion::None),
+            (["a c d", "a c d b", "a b c d"], Suspicion::None),
+        ] {
+            assert_eq!(compare(files, "\n"), expected, "{files:?}");
+        }
+    }
+
+    #[test]
+    fn z72_a_line_that_is_kept_counts_beside_any_number_that_name_a_machine() {
+        let script = |desk: &str, knobs: &str| {
+            String::from_iter((0..40).map(|it| format!("read{it} {desk}/{it} "))) + knobs
+        };
+        let files = [script("ann", "a b"), script("bob", "x b"), script("ann", "x y")];
+        assert_eq!(compare(files.each_ref().map(String::as_str), "\n"), Suspicion::Likely);
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for honest")]
+    fn known_bug_z73_a_date_that_both_have_set_hides_no_outdated_save() {
+        let shown = compare(["9th a b c d", "10th bob b c d", "10th a b c ann"], "\n");
+        assert_eq!(shown, Suspicion::Likely, "it passes for honest");
     }
 
     #[test]

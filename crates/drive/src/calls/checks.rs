@@ -44,7 +44,17 @@ impl Drive {
             false => self.objection(place, shown),
         };
         let recorded = || Some((Errno::Busy, self.objection_of_recorder(now, shown?.file)?));
-        self.refuse(now, place, objection.or_else(recorded))
+        self.refuse(now, place, objection.or_else(recorded))?;
+        shown.map_or(Ok(()), |it| self.check_spelling(now, caller, &it.place))
+    }
+
+    /// For a change to the file at `place`, which an SMB client may have asked for by another name.
+    fn check_spelling(&mut self, now: Now, caller: &Caller, place: &Place) -> Result<(), Stop> {
+        if !self.judge().stands_in_for_twin(now, caller, place) {
+            return Ok(());
+        }
+        let reason = "it was asked for in another case, which is another name in this project";
+        self.refuse(now, place, Some((Errno::Forbidden, reason.into())))
     }
 
     /// Whether `local_names` keeps a new file there. Only SQLite's index is local by its `-shm`, and that

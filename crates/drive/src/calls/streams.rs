@@ -31,6 +31,19 @@ impl Drive {
         }
     }
 
+    /// A client has emptied a stream to replace it, and is lost. `old` has what it held.
+    pub fn put_stream_back(&mut self, now: Now, node: NodeId, empty: &[u8], old: &AttributePatch) {
+        let Some(shown) = self.shown_as(node) else { return };
+        let now_holds = |name| shown.attributes.xattrs.get(name).map(|it| &it[..]);
+        if old.xattrs.keys().all(|name| now_holds(name) == Some(empty)) {
+            let text = match self.set_attributes(now, node, None, old) {
+                Ok(()) => "has kept a named stream: its replacement over SMB was interrupted",
+                Err(_) => "has lost a named stream: its replacement over SMB was interrupted",
+            };
+            self.tell(now, self.path_to(&shown.place), text);
+        }
+    }
+
     /// The file has been changed in some other way at `later`, so those before that were no part of a deletion.
     pub(super) fn confirm_stream_removals(&mut self, file: FileId, later: Turn) {
         for turn in self.unconfirmed(file).into_iter().filter(|it| *it < later) {

@@ -378,6 +378,7 @@ impl Drive {
         let places = self.places_of(&updates);
         let leaving = self.files_that_may_leave(&updates);
         self.judge_mut().note_departing_readers(&updates);
+        self.drop_outdated_bytecode(now, &updates);
         self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
         self.seek_files(leaving);
     }

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{FileId, Place};
+use rushes_ledger::{Entry, FileId, Name, Place, Update};
 use rushes_programs::spot_of;
 
 use crate::state::queue::Action;
+use crate::state::queue::Turn;
 use crate::{Drive, Now};
 
 impl Drive {
@@ -36,6 +37,38 @@ impl Drive {
                 self.queue.remove(turn);
             }
         }
+    }
+
+    /// Python goes by a source's size and time, which a colleague's new version may have kept. Its
+    /// installer has removed only that machine's bytecode.
+    pub(super) fn drop_outdated_bytecode(&mut self, now: Now, updates: &[Update]) {
+        for update in updates {
+            let Update::Present(source) = update else { continue };
+            let (turns, places): (Vec<_>, _) =
+                self.bytecode_outdated_by(source).into_iter().flatten().unzip();
+            if !turns.is_empty() {
+                self.observing(now.wall_ns, places, |drive| {
+                    turns.into_iter().for_each(|turn| drop(drive.queue.remove(turn)));
+                });
+            }
+        }
+    }
+
+    fn bytecode_outdated_by(&self, source: &Entry) -> Option<Vec<(Turn, Place)>> {
+        let module = source.name.as_bytes().strip_suffix(b"py").filter(|it| it.ends_with(b"."))?;
+        let known = self.mirror.entry(source.id).map(|it| (it.made_by, it.place()));
+        if source.author.machine == self.machine || known == Some((source.made_by, source.place()))
+        {
+            return None;
+        }
+        let cache = self.shown_at(&spot_of(source.parent, &Name::new("__pycache__").ok()?))?;
+        let files = self.queue.local_files_in(cache.file).into_iter();
+        let files = files.filter_map(|it| Some((it, self.queue.ops[&it].put()?.at.clone())));
+        Some(
+            files
+                .filter(|(_, at)| at.name.as_bytes().starts_with(module) && self.is_cache(&at.name))
+                .collect(),
+        )
     }
 
     pub(super) fn rescue_files_in(&mut self, now: Now, folder: FileId) {

@@ -85,3 +85,21 @@ fn n6_what_was_committed_earlier_is_read_and_then_renewed_without_a_conflict() {
     sync(&mut b, &mut a);
     assert_eq!(a.names("p/tool"), ["m.py"]);
 }
+
+/// Python goes by the source's size and time, and a reproducible build can keep both.
+#[test]
+fn y19_it_goes_when_a_colleague_replaces_its_source() {
+    for style in Style::ALL {
+        let ((_hub, mut a, mut b), installer) = (pair_with_package(), process());
+        compile(&mut b, "old");
+        b.write(&process(), &format!("{CACHE}/more.cpython-311.pyc"), "another's");
+        sync(&mut b, &mut a);
+        a.read(&installer, "p/tool/m.py");
+        a.save(&installer, "p/tool/m.py", "SOURCE", style).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(b.names(CACHE), ["more.cpython-311.pyc"], "{style:?}");
+        compile(&mut b, "new");
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek(BYTECODE), "new", "{style:?}");
+    }
+}

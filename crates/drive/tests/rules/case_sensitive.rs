@@ -138,3 +138,22 @@ fn n8_a_hub_that_has_lost_the_project_gets_both_twins_back() {
     let names = b.names("p");
     assert_eq!(Vec::from_iter(names.iter().map(|it| b.peek(&format!("p/{it}")))), ["p/F", "p/f"]);
 }
+
+/// Samba looks for a missing name in any case, and opens what it finds.
+#[test]
+fn y20_a_client_that_asks_for_a_missing_name_does_not_save_over_its_twin() {
+    let ((hub, mut a, mut b), client) = (sensitive_pair(), crate::clients::client(1));
+    ["p/a", "p/A"].iter().for_each(|it| b.write(&process(), it, "bob"));
+    sync(&mut b, &mut a);
+    ["p/a", "p/A"].iter().for_each(|it| drop(a.read(&client, it)));
+    a.unlink_as(&client, "p/A").unwrap();
+    a.look(&client, "p/A").unwrap_err();
+    assert!(a.save(&client, "p/a", "for A", Style::Truncate).is_err());
+    a.write(&client, "p/new", "for A");
+    assert!(a.rename(&client, "p/new", "p/a").is_err());
+    assert!(a.was_told("another case"));
+    hub.pass(std::time::Duration::from_secs(10));
+    a.write(&client, "p/a", "for a");
+    a.sync();
+    assert_eq!(hub.history("p/a"), ["bob", "for a"]);
+}

@@ -248,8 +248,7 @@ fn o121_another_users_link_is_guarded_in_a_folder_that_is_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "the stale save wins")]
-fn known_bug_o121_a_link_that_another_user_has_pointed_elsewhere_is_guarded_after_a_peek() {
+fn o121_a_link_that_another_user_has_pointed_elsewhere_is_guarded_after_a_peek() {
     for is_committed in [true, false] {
         let ((hub, mut a, _b), editor, bob) = (pair(), process(), bob());
         a.write(&editor, "p/v1", "v1");

@@ -17,6 +17,22 @@ fn c1_c16_an_outdated_base_keeps_both_contents_even_if_the_bytes_came_back() {
     assert_eq!(open, ["/film/f"]);
 }
 
+/// As `rsync --append-verify` does: it appends, finds the result wrong, and writes it all.
+#[test]
+fn y21_the_owner_of_the_current_version_loses_nothing_with_a_side_that_added_to_it() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    let mut append = studio.submission(save_of(&v1, 3));
+    append.proof.keeps = Some(v2.made_by);
+    studio.resend(A, &append).unwrap();
+    let base = Base::Edited(append.operation.id);
+    let mut redone = studio.submission(Put { base, ..save_of(&v1, 4) });
+    redone.proof.loaded.clear();
+    studio.resend(A, &redone).unwrap();
+    assert_eq!(sides(&studio.file(v1.id).entry), [Some(bytes(4))]);
+    assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+}
+
 #[test]
 fn c9_a_chain_of_saves_is_one_side() {
     let (mut studio, v1) = with_file();

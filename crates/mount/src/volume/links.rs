@@ -25,6 +25,12 @@ impl Volume {
         if self.ask(|locked| locked.links_in(folder)).await? == Links::Refuse {
             return Err(refuse("hard links cannot be stored"));
         }
+        let is_lock =
+            |name| self.workstation.with_drive(|drive, _| drive.settings().is_lock(&name));
+        // Its maker would find two files, take the lock for another's, and leave it there.
+        if Name::new(name.as_encoded_bytes()).is_ok_and(is_lock) {
+            return Err(refuse("a link would be a copy, which cannot serve as a lock"));
+        }
         if let Ok(target) = self.read_link(source) {
             let made = self.confirmed(sender, self.symlink(sender, folder, name, &target)).await?;
             return self.enter_made(sender, made).await;

@@ -2,6 +2,7 @@
 //! first step, both to replace it and to delete its file. That must not count if the rest fails.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -30,16 +31,18 @@ type Stream = (u32, NodeId, ByteBuf);
 
 /// What the streams held that have lately been emptied, and not written since.
 #[derive(Default)]
-pub(super) struct EmptiedStreams(Mutex<VecDeque<(Stream, Instant, ByteBuf)>>);
+pub(super) struct EmptiedStreams(Mutex<VecDeque<(Stream, Instant, Arc<ByteBuf>)>>);
 
 impl EmptiedStreams {
-    fn add(&self, stream: Stream, old: ByteBuf) {
+    fn add(&self, stream: Stream, old: Arc<ByteBuf>) {
         let mut all = self.0.lock();
-        all.retain(|(other, since, _)| *other != stream && since.elapsed() < MAX_WAIT_FOR_WRITE);
+        all.retain(|(other, since, old)| {
+            *other != stream && (since.elapsed() < MAX_WAIT_FOR_WRITE || Arc::weak_count(old) > 0)
+        });
         all.push_front((stream, Instant::now(), old));
     }
 
-    fn take(&self, stream: &Stream) -> Option<ByteBuf> {
+    fn take(&self, stream: &Stream) -> Option<Arc<ByteBuf>> {
         let mut all = self.0.lock();
         let (_, since, old) =
             all.iter().position(|it| it.0 == *stream).and_then(|at| all.remove(at))?;
@@ -80,8 +83,14 @@ impl Volume {
             check(current)
         };
         let result = self.patch(number, &xattr_patch(name, Some(value)), None, look_first).await;
-        match (result, old.or(emptied)) {
-            (Ok(()), Some(old)) if empties => self.emptied_streams.add(stream, old),
+        let (is_first_step, old) = (old.is_some(), old.map(Arc::new).or(emptied));
+        match (result, old) {
+            (Ok(()), Some(old)) if empties => {
+                if is_first_step {
+                    self.guard_emptied_stream(stream.clone(), Arc::downgrade(&old)).await;
+                }
+                self.emptied_streams.add(stream, old);
+            }
             (Err(_), Some(old)) if !empties => {
                 let is_still_empty = |current: &Attributes| {
                     current
@@ -92,11 +101,25 @@ impl Volume {
                         .ok_or(Errno::EEXIST)
                 };
                 // The client hears of the first refusal.
-                self.patch(number, &xattr_patch(name, Some(old)), None, is_still_empty).await.ok();
+                let patch = xattr_patch(name, Some(Arc::unwrap_or_clone(old)));
+                self.patch(number, &patch, None, is_still_empty).await.ok();
             }
             _ => {}
         }
         result
+    }
+
+    /// Puts `old` back if the client is lost before it has written the stream, or closed it.
+    async fn guard_emptied_stream(&self, (server, node, name): Stream, old: Weak<ByteBuf>) {
+        let workstation = self.workstation.clone();
+        let Ok(file) = workstation.with_drive(|drive, now| drive.stat(now, node)) else { return };
+        let Some(answer) = look(move || Answer::expect(server)).await else { return };
+        tokio::spawn(async move {
+            let is_abandoned = answer.is_abandoned(&file.name, || old.strong_count() > 0).await;
+            let Some(old) = old.upgrade().filter(|_| is_abandoned) else { return };
+            let patch = xattr_patch(&name, Some(ByteBuf::clone(&old)));
+            workstation.with_drive(|drive, now| drive.put_stream_back(now, node, EMPTY, &patch));
+        });
     }
 
     async fn remove_stream(

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{Base, Case, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 
 use crate::state::bases::{Departure, Extent, Memory, Moved, Origin, Owner, Record, has_loaded};
 use crate::state::behind::Behind;
@@ -11,6 +11,8 @@ use crate::state::drafts::Basis;
 use crate::state::party::Party;
 use crate::{Caller, Draft, DraftId, Judge, NodeId, Now, ProcessId, Reach, Shown};
 
+/// From Samba's miss of a name to its use of another spelling.
+const MAX_SEARCH_FOR_TWIN: Duration = Duration::from_secs(5);
 /// How long a miss binds its user's other programs.
 const USERS_MISS_LIFE: Duration = Duration::from_secs(10 * 60);
 /// How long after this workstation has emptied a name the user's base there still counts: time for
@@ -268,6 +270,20 @@ impl Judge {
             self.note_miss_under_lock(now, caller, &place);
             self.note_miss(now, caller, &place);
         }
+    }
+
+    /// Samba looks for a missing name in any case, and gives its client the file that it finds.
+    pub fn stands_in_for_twin(&self, now: Now, caller: &Caller, place: &Place) -> bool {
+        if !caller.process.is_client() || place.folder.case() != Case::Sensitive {
+            return false;
+        }
+        let since_ns = after(now.wall_ns, USERS_MISS_LIFE - MAX_SEARCH_FOR_TWIN);
+        self.bases.names.group(&place.folder).into_iter().any(|(key, memory)| {
+            memory.misses.iter().any(|&(uid, until_ns)| uid == caller.uid && until_ns > since_ns)
+                && key != place.key()
+                && Name::new(&key.0[..]).is_ok_and(|it| it.key() == place.name.key())
+                && self.shown_at(&Spot { folder: place.folder, key }).is_none()
+        })
     }
 
     /// A miss never replaces a base, as every creation begins with one.

@@ -103,6 +103,13 @@ impl Judge {
         })
     }
 
+    /// What a party at this workstation has saved there.
+    pub(crate) fn neighbours_work_at(&self, spot: &Spot) -> Option<Missed> {
+        let by = Some(self.bases.get(spot, &[]).saved_by?);
+        let version = self.shown_at(spot).filter(|it| it.has_content())?.version()?;
+        Some(Missed { version, is_render: false, is_link: false, by })
+    }
+
     fn inherit(
         &mut self,
         now: Now,

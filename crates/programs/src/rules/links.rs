@@ -55,9 +55,18 @@ impl Judge {
     pub fn follow_users_link(&mut self, now: Now, caller: &Caller, place: &Place) {
         let saved = self.shown_at(&place.spot()).and_then(|it| it.saved);
         let is_others = |it: &Record| it.is_apart_from(Party::of(caller));
-        if saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_)))
-            && self.bases.parts(&place.spot()).iter().flat_map(|it| &it.records).any(is_others)
-        {
+        if !saved.is_some_and(|it| matches!(it.content, crate::Content::Symlink(_))) {
+            return;
+        }
+        let mut waiting = self.bases.get(&place.spot(), &[]).leads;
+        waiting.retain(|lead| match &lead.from {
+            LinkTarget::File(from) => {
+                self.bases.parts(from).iter().flat_map(|it| &it.records).any(is_others)
+            }
+            LinkTarget::Folder(_) => false,
+        });
+        self.pass_on(now, place, false, waiting);
+        if self.bases.parts(&place.spot()).iter().flat_map(|it| &it.records).any(is_others) {
             let lead = Lead::new(LinkTarget::File(place.spot()), LeadKind::Relocated);
             self.pass_on(now, place, false, vec![lead]);
             self.bases.update_all(&place.spot(), |it| {
@@ -212,6 +221,7 @@ impl Judge {
         });
         known.behind.retain(|it| known.records.iter().any(|record| record.owner == it.owner));
         if !known.records.is_empty() {
+            let missed = missed.or_else(|| self.neighbours_work_at(to));
             self.bases.update(to, &known.processes(), |memory| memory.inherit(now, &known, missed));
         }
     }

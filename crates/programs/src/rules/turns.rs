@@ -77,8 +77,16 @@ impl Judge {
             proof.is_deliberate |=
                 reads.any(|it| has_lock || it.process.is_some_and(|it| family.contains(&it)));
             let own = memory.of(Owner::Process(by.process), now);
-            proof.holds_lock |= has_lock && own.is_none_or(|it| it.held() == Extent::NOTHING);
+            let holds_nothing = own.is_none_or(|it| it.held() == Extent::NOTHING);
+            proof.holds_lock |= has_lock && holds_nothing;
+            // It cannot be saving an old copy, and may rely on what an earlier run has read, as git does.
+            proof.is_deliberate |= holds_nothing && self.has_own_lock_file_open(by);
         }
+    }
+
+    fn has_own_lock_file_open(&self, caller: &Caller) -> bool {
+        let mut own = self.loads.lock_files.iter().filter(|it| it.maker == caller.process);
+        !caller.process.is_client() && own.any(|it| self.drafts().at(&it.spot).next().is_some())
     }
 }
 

@@ -121,8 +121,8 @@ fn n9_a_link_is_a_copy_where_the_project_says_so() {
     assert_eq!(describe("v1"), describe("work"));
     assert!(a.read("p/v1/last") == plate);
     assert_eq!([story(&a, "p/linked"), story(&a, "p/draft")], [["so far"], ["so far, and more"]]);
-    a.shell("ln p/linked p/bin.lck");
-    assert_eq!(errno(fs::hard_link(b.path("p/draft"), b.path("p/bin.lck"))), libc::EEXIST);
+    assert_eq!(errno(fs::hard_link(a.path("p/linked"), a.path("p/bin.lck"))), libc::EXDEV);
+    assert!(!a.path("p/bin.lck").exists(), "a lock that nobody holds is left (Y20)");
 
     studio.administer(&["admin", "project", "p", "--links=refuse"]).unwrap();
     b.sync();

@@ -196,6 +196,19 @@ ann.open('f:note', WRITE, OVERWRITE).close(); print(ann.get('f:note'))";
     assert_eq!(gateway.play(&a, &b, steps), "b'approved'\nb''\n");
 }
 
+#[test]
+fn o140_a_stream_stays_if_its_client_is_lost_as_it_replaces_it() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    share(&b, &a, ["p/f"]);
+    let steps = "ann = Client(ANN); ann.put('f:note', b'approved'); ann.put('f:gone', b'old')
+ann.open('f:gone', WRITE, OVERWRITE).close(); sync(); ann.open('f:note', WRITE, OVERWRITE); ann.drop()";
+    gateway.play(&a, &b, steps);
+    assert_told(&a, "has kept a named stream");
+    sync(&a, &b);
+    let read = "print(Client(BOB).get('f:note'), Client(BOB).get('f:gone'))";
+    assert_eq!(gateway.play(&a, &b, read), "b'approved' b''\n");
+}
+
 /// A client may set the size before each write, so filling that proves nothing.
 #[test]
 fn u1_a_replacement_that_is_closed_short_is_told() {
