@@ -33,10 +33,12 @@ A draft that was open, or a save that was queued and never sent, when the backup
 | Have the workstation report an earlier time | Purges go by the same time, so each would wait a week |
 | Let expiry count each hold from a week before its last renewal | Chosen. An anchor holds for a week, so the disk's later self cannot have renewed after that |
 
-**Fix.** `with_images` in `ledger/src/tenure.rs`, from the ninth edition. A purge does not wait that week. Instead, after each start a copy by reference needs the hub to have been heard once, or all of the bytes (`holds/gate.rs`).
+**Fix.** `earliest_image` in `ledger/src/tenure.rs`, from the ninth edition. A purge does not wait that week. Instead, after each start a copy by reference needs the hub to have been heard once, or all of the bytes (`holds/gate.rs`).
 That also ends E4's copy from a project that 990f25c7 had purged.
 
 A backup, or a rename over another file, also refers to blocks, and passed no gate. Its queue never drained. It has no bytes of its own, so it is now set aside once nobody has the blocks, and its author is told (`must_not_wait`).
+
+The first version also held a dropped snapshot's versions for that week, which an existing test caught. An image can only copy those, and that is refused.
 
 **Test.** `keeping::pending::e19_*` in the ledger.
 

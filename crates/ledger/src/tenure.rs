@@ -72,10 +72,10 @@ fn span_of(tables: &impl Tables, member: &Member) -> Option<Span> {
 
 /// An image of a disk builds on what it shows for a week, and looks like a machine that was only
 /// switched off. The disk's later self may have renewed meanwhile, but not after that week.
-fn with_images(tables: &impl Tables, span: &Span) -> Span {
+fn earliest_image(tables: &impl Tables, span: &Span) -> Time {
     let joined = member(tables, span.machine).map_or(Time::ZERO, |it| it.joined);
     let imaged = Time(span.since.0.saturating_sub(MIN_RETENTION.as_millis() as u64));
-    Span { since: imaged.max(joined).min(span.since), ..*span }
+    imaged.max(joined).min(span.since)
 }
 
 pub struct Appraiser {
@@ -84,18 +84,20 @@ pub struct Appraiser {
     /// No conflict that ended without a record did so later.
     began: Time,
     pub spans: Vec<Span>,
+    /// For each of them. An image can edit what was current, and copies nothing from a snapshot.
+    images: Vec<Time>,
 }
 
 impl Appraiser {
     pub fn new(tables: &impl Tables, rules: Rules) -> Self {
         let (now, mut spans) = (crate::time(tables), crate::strangers::with_their_spans(tables));
         spans.retain(|it| !it.is_given_up);
-        if rules >= Rules::Ninth {
-            spans.iter_mut().for_each(|it| *it = with_images(tables, it));
-        }
         // Those that are away are the ones to name.
         spans.sort_by_key(|it| it.until);
-        Self { rules, now, began: collection(tables).map_or(now, |it| it.began), spans }
+        let image =
+            |it: &Span| if rules >= Rules::Ninth { earliest_image(tables, it) } else { it.since };
+        let images = spans.iter().map(image).collect();
+        Self { rules, now, began: collection(tables).map_or(now, |it| it.began), spans, images }
     }
 
     /// Under `trial`, or else under its project's retention.
@@ -147,8 +149,12 @@ impl Appraiser {
         // A clock that has since been turned back may have dated it after its end.
         let made = version.committed.min(ended);
         let last_shown = ended.max(self.last_in_snapshot(tables, id));
-        let covering = self.spans.iter().find(|it| it.since <= last_shown && made <= it.until);
-        let holder = covering.map(|it| it.machine).or_else(|| tables.first(&keys::holders(root?)));
+        let covers = |(span, image): &(&Span, &Time)| {
+            (span.since <= last_shown || **image <= ended) && made <= span.until
+        };
+        let covering = self.spans.iter().zip(&self.images).find(covers);
+        let holder =
+            covering.map(|it| it.0.machine).or_else(|| tables.first(&keys::holders(root?)));
         holder.map_or(Tenure::Due, Tenure::Held)
     }
 
