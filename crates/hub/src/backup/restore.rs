@@ -72,7 +72,8 @@ impl Newcomer {
     }
 
     pub async fn connect(&self, source: Source, progress: Progress) -> Result<Recovery> {
-        Recovery::connect(&self.identity()?, &self.key, source, progress).await
+        let recovery = Recovery::connect(&self.identity()?, &self.key, source, progress).await?;
+        recovery.backups().first().map_or(Ok(()), require_no_upgrade).map(|()| recovery)
     }
 
     /// Makes the folder of `founding`, in which `plan` was made, that of the hub's only replica.
@@ -96,6 +97,21 @@ impl Newcomer {
             advertise: Some(address),
         };
         founding.finish(&enrolment)
+    }
+}
+
+/// The newest program that is installed runs in a new folder, and would take the studio with it.
+fn require_no_upgrade(newest: &Manifest) -> Result<()> {
+    let first = (newest.rules == Some(rushes_ledger::Rules::Eighth)).then_some(1);
+    let own = rushes_release::number();
+    let earlier = newest.release.or(first).filter(|it| *it < own);
+    match earlier.and_then(|it| Some((it, rushes_release::program_of(it)?))) {
+        Some((release, program)) => bail!(
+            "the studio ran release {release} at its last backup, and this is release {own}. Restore \
+             it with {}. If it had already moved to release {own}, remove the package rushes-{release} first",
+            program.display()
+        ),
+        None => Ok(()),
     }
 }
 

@@ -19,6 +19,7 @@ pub fn is_due(own: &[&Manifest], segment: u64, now: Time) -> bool {
     let uncovered = segment.saturating_sub(newest.segment.unwrap_or(0));
     // Only a backup tells an earlier release that the log is too new for it, and not damaged.
     newest.rules < Some(Rules::LATEST)
+        || newest.release.is_some_and(|it| it < rushes_release::number())
         || (uncovered > 0 && !is_within(DAY, newest.taken, now))
         || (uncovered >= MAX_SEGMENTS.max(newest.bytes / BYTES_WORTH_A_SEGMENT)
             && !is_within(DAY / 2, newest.taken, now))

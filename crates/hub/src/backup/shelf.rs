@@ -60,6 +60,9 @@ pub struct Manifest {
     /// The latest that its writer knew. `None` up to e083d0a1.
     #[serde(default)]
     pub rules: Option<rushes_ledger::Rules>,
+    /// Its writer's. `None` up to release 1.
+    #[serde(default)]
+    pub release: Option<u32>,
 }
 
 impl Manifest {
@@ -134,6 +137,7 @@ impl Shelf {
             position: export.position,
             segment: Some(export.segment),
             rules: Some(rushes_ledger::Rules::LATEST),
+            release: Some(rushes_release::number()),
             ..draft
         };
         let writing = async {
