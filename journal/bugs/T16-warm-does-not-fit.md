@@ -13,3 +13,8 @@ would evict each other for ever. A keeper whose disk refuses a block gives way t
 **Cost.** The ids of a warm order's blocks stay in memory, and keepers are asked about them every 3 s to two minutes.
 
 **Left.** Ready means at least one copy of every block. `copies` says how many have three.
+
+## A cut's size, and `readdress`
+
+**Found by** an independent test of release 1. A pinned cut reported the size of its whole clips, and now reports the ranges that it takes (`scopes/survey.rs`). `admin readdress` now also looks in a store's default folder.
+Neither has a test in the repository. That `warm` says ready with one copy was not attempted again.

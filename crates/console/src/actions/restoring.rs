@@ -72,6 +72,10 @@ pub async fn restore(
             return Err(Refusal::Stale.into());
         }
         inside.retain(|it| it.entry.id != file);
+        // Markers come back last, and the deepest first.
+        let settings = rushes_drive::Settings::default();
+        let is_marker = |it: &Entry| !it.is_folder() && settings.is_marker(&it.name);
+        inside.sort_by_key(|it| is_marker(&it.entry).then_some(std::cmp::Reverse(it.path.0.len())));
     } else if located.entry.made_by != last && !is_repeat(&visitor, changes[0].0).await? {
         return Err(Refusal::Stale.into());
     }

@@ -20,14 +20,24 @@ impl<T: TablesMut> Step<'_, T> {
         item: Version,
         growth: Option<InRun>,
     ) {
+        let mut began = None;
         if let Some((was, is)) = old.entry.growth().zip(growth)
             && was.is_growing
             && was.run.recording == is.run.recording
             && let Some(last) = self.checkpoint_before(&old.entry, &item)
         {
+            if self.rules >= crate::Rules::Ninth {
+                let key = keys::began(VersionId(old.entry.id, last.number));
+                began = Some(self.tables.row(&key).unwrap_or(last.committed));
+                self.tables.delete(&key);
+            }
             self.supersede(stored, last, &item, was.run != is.run);
         }
         self.replace_version(op, old, stored, item);
+        if let Some(began) = began {
+            self.tables
+                .put_row(&keys::began(VersionId(old.entry.id, stored.entry.version)), &began);
+        }
         let earlier = old.entry.run_ends().find(|it| growth.is_none_or(|new| new.run != it.run));
         stored.entry.recording =
             recording(growth, earlier.filter(|_| old.entry.growth().is_some()));

@@ -64,6 +64,9 @@ impl Judge {
             } else if fate == Fate::Goes {
                 tables.delete(&key);
                 tables.delete(&keys::thawed(VersionId(id, item.number)));
+                if self.appraiser.rules >= Rules::Ninth {
+                    tables.delete(&keys::began(VersionId(id, item.number)));
+                }
                 // The operation that deleted this file may have made a version of another.
                 let is_its_own = item.content.is_some() || self.appraiser.rules < Rules::Seventh;
                 if is_its_own && tables.get(&keys::recorded_again(item.op)).is_none() {

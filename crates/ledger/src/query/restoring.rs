@@ -108,6 +108,13 @@ impl<T: Tables> View<'_, T> {
     fn version_at(&self, stored: &Stored, at: Time, lag: Duration) -> Option<Version> {
         let version = |number| self.tables.version(stored.entry.id, number);
         let mut newest_first = (1..=stored.history_length).rev().filter_map(version);
-        newest_first.find(|it| it.was_shown_at(at, self.caller.author.machine, lag))
+        // A recording that was growing then counts whole, as its checkpoints are not kept.
+        let began = |it: &Version| {
+            self.tables.row::<Time>(&keys::began(crate::VersionId(stored.entry.id, it.number)))
+        };
+        newest_first.find(|it| {
+            it.was_shown_at(at, self.caller.author.machine, lag)
+                || began(it).is_some_and(|it| it <= at)
+        })
     }
 }

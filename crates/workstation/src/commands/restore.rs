@@ -94,12 +94,57 @@ async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<
         restores.into_iter().partition(|step| matches!(step.change, Change::DeleteFolder { .. }));
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
     let clears = without_conflicts(context, clears, &mut decided).await?;
+    let (unmarkings, clears) = clears.into_iter().partition(|it| is_marker(context, &it.path));
+    decided.extend(request_all(context, unmarkings).await);
     decided.extend(request_all(context, clears).await);
     decided.extend(delete_emptied(context, folders, &restores, began).await);
-    decided.extend(request_all(context, restores).await);
+    decided.extend(request_markers_last(context, restores).await);
     follow::catch_up(context.parts).await.context("what was restored cannot be checked")?;
     let results = stream::iter(decided).map(|step| async { check(context, step?).await });
     super::all_or_first_error(results.buffered(RESTORES_AT_ONCE).collect().await)
+}
+
+pub(super) fn is_marker(context: &Context<'_>, path: &ledger::DrivePath) -> bool {
+    let is_it = |name| context.parts.local.peek(|drive| drive.judge().settings().is_marker(name));
+    path.0.last().is_some_and(is_it)
+}
+
+/// A marker vouches for its folder and all below, or for the folder above its manifests' folder.
+pub(super) fn require_marked<'a>(
+    marker: &ledger::DrivePath,
+    mut failed: impl Iterator<Item = &'a ledger::DrivePath>,
+) -> anyhow::Result<()> {
+    let folder = match &marker.0[..] {
+        [above @ .., folder, _] if rushes_drive::holds_manifests(folder) => above,
+        [above @ .., _] => above,
+        [] => &[],
+    };
+    match failed.find(|it| it.0.starts_with(folder)) {
+        Some(path) => bail!("it is a marker, and {path} has not come back"),
+        None => Ok(()),
+    }
+}
+
+/// The deepest marker first.
+async fn request_markers_last(context: &Context<'_>, steps: Vec<RestoreStep>) -> Vec<Decided> {
+    let (mut markers, rest): (Vec<_>, Vec<_>) =
+        steps.into_iter().partition(|it| is_marker(context, &it.path));
+    let mut failed = Vec::from_iter(rest.iter().map(|it| it.path.clone()));
+    let mut decided = request_all(context, rest).await;
+    let mut results = decided.iter();
+    failed.retain(|_| results.next().is_some_and(Result::is_err));
+    markers.sort_by_key(|it| it.path.0.len());
+    while let Some(depth) = markers.last().map(|it| it.path.0.len()) {
+        let mut level = markers.split_off(markers.partition_point(|it| it.path.0.len() < depth));
+        level.retain(|RestoreStep { path, .. }| {
+            let refusal = require_marked(path, failed.iter()).err();
+            refusal
+                .map(|why| decided.push(Err(why.context(format!("{path} was not restored")))))
+                .is_none()
+        });
+        decided.extend(request_all(context, level).await);
+    }
+    decided
 }
 
 /// A restore of a folder breaks no lock inside it, which would then have two holders.
@@ -235,6 +280,7 @@ async fn numbered(context: &Context<'_>, number: i64) -> anyhow::Result<Vec<Rest
     let item = item.with_context(|| {
         format!("it has no version {number} with content; see `rushes history`")
     })?;
+    ensure!(item.version.expired.is_none(), "its version {number} has expired");
     let Located { entry, path, deleted } = latest;
     ensure!(!entry.is_conflicted(), Refusal::Conflicted);
     let change = Change::Clear(Seen { at: entry.place(), version: entry.made_by });
@@ -257,10 +303,18 @@ async fn plan(
         was_there = was_there || existed(context, under, (at, lag)).await?;
     }
     let forks = forks_of(context, &context.path).await?;
-    for under in [all, forks.iter().map(|it| it.entry.id).collect()].concat() {
+    for under in [all.clone(), forks.iter().map(|it| it.entry.id).collect()].concat() {
         steps.extend(
             ask::pages(context.parts, |from| Query::RestorePlan { under, at, lag, from }).await?,
         );
+    }
+    // History dates a recording by its end, and the plan by its beginning.
+    if !was_there
+        && let Some((stat, file)) = context.stat(&context.path).await?
+        && !stat.is_folder()
+    {
+        let is_cleared = |it: &RestoreStep| matches!(it.change, Change::Clear(_));
+        was_there = all.contains(&file) && !steps.iter().any(is_cleared);
     }
     // Far more often a mistyped date than a wish to delete the very thing named, or all that it holds.
     ensure!(

@@ -1,7 +1,8 @@
 //! `rushes restore --snapshot`: makes each name hold what it holds in the snapshot.
 //!
-//! A file that is still at its name, or in the trash there, gets its old version back. One that has
-//! been moved stays where it is, and its name gets a new file with the same blocks.
+//! A file that is still at its name, or in the trash there, gets its old version back. What has
+//! been renamed within its folder gets its name back. A file that has been moved elsewhere stays
+//! there, and its name gets a new file with the same blocks. Markers go first, and come back last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 
 use super::Context;
 use super::history::deleted_under;
+use super::restore::{is_marker, require_marked};
 use crate::control::reports::Restored;
 use crate::{ask, follow};
 
@@ -33,12 +35,15 @@ struct Thaw<'a> {
     trashed: BTreeMap<FileId, Spot>,
     turns: Semaphore,
     results: Mutex<BTreeMap<DrivePath, Result<Option<u64>>>>,
+    /// The markers that the snapshot has, by folder, from the top down.
+    markers: Mutex<Vec<(Folder, Wanted)>>,
 }
 
 type Wanted = BTreeMap<NameKey, FrozenEntry>;
 type Present = BTreeMap<NameKey, Entry>;
 
 /// The tree is taken a level at a time, as it may be too deep for the stack.
+#[derive(Clone)]
 struct Folder {
     id: FileId,
     path: DrivePath,
@@ -101,12 +106,14 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
     context.report("comparing it with the snapshot");
     let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::new(results));
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
-    let thaw = Thaw { context, snapshot: id, began, trashed, turns, results };
+    let thaw =
+        Thaw { context, snapshot: id, began, trashed, turns, results, markers: Mutex::default() };
     let mut level = vec![Folder { id: folder, path, frozen: Some(top), way: way.to_vec() }];
     while !level.is_empty() {
         level =
             thaw.each(Vec::from_iter(level.iter().map(|it| (it, thaw.folder(it).boxed())))).await;
     }
+    thaw.mark().await;
     let describe = |(path, result): (_, Result<_>)| {
         let version = super::of_file(result, &path, "restored")?;
         Ok(Restored { path: context.absolute(&path), version, purge: None })
@@ -132,9 +139,97 @@ impl Thaw<'_> {
     async fn folder(&self, folder: &Folder) -> Result<Vec<Folder>> {
         let wanted = wanted_in(self.context, folder.frozen, folder.id.case());
         let (wanted, present) = tokio::try_join!(wanted, self.list(folder.id))?;
+        let present = self.unmark(folder, present, &wanted).await?;
+        let present = self.rename_back(folder, present, &wanted).await?;
         self.empty(folder.subfolders(&present, &wanted, false)).await;
-        let present = self.settle(folder, present, &wanted).await?;
+        let mut markers = wanted.clone();
+        markers.retain(|_, it| folder_of(it).is_none() && self.is_marker(folder, &it.name));
+        let present = self.settle(folder, present, &wanted, |it| !markers.contains_key(it)).await?;
+        if !markers.is_empty() {
+            self.markers.lock().push((folder.clone(), markers));
+        }
         Ok(folder.subfolders(&present, &wanted, true))
+    }
+
+    fn is_marker(&self, folder: &Folder, name: &Name) -> bool {
+        is_marker(self.context, &below(&folder.path, name))
+    }
+
+    /// Removes the markers that the snapshot lacks.
+    async fn unmark(&self, folder: &Folder, present: Present, wanted: &Wanted) -> Result<Present> {
+        let goes = |(key, it): &(&NameKey, &Entry)| {
+            !it.is_folder() && !wanted.contains_key(key) && self.is_marker(folder, &it.name)
+        };
+        let going = BTreeSet::from_iter(present.iter().filter(goes).map(|it| it.0.clone()));
+        self.settle(folder, present, wanted, |it| going.contains(it)).await
+    }
+
+    async fn mark(&self) {
+        let all = std::mem::take(&mut *self.markers.lock());
+        let failed = Vec::from_iter(
+            self.results.lock().iter().filter(|it| it.1.is_err()).map(|it| it.0.clone()),
+        );
+        for level in all.chunk_by(|one, next| one.0.path.0.len() == next.0.path.0.len()).rev() {
+            let visits = level
+                .iter()
+                .map(|(folder, wanted)| (folder, self.mark_in(folder, wanted, &failed).boxed()));
+            self.each(Vec::from_iter(visits)).await;
+        }
+    }
+
+    async fn mark_in(
+        &self,
+        folder: &Folder,
+        wanted: &Wanted,
+        failed: &[DrivePath],
+    ) -> Result<Vec<Folder>> {
+        let (present, mut due) = (self.list(folder.id).await?, BTreeSet::new());
+        for (key, marker) in wanted.iter().filter(|it| folder.touches(it.0)) {
+            let path = below(&folder.path, &marker.name);
+            match require_marked(&path, failed.iter()) {
+                Err(why) if !present.contains_key(key) => {
+                    _ = self.results.lock().insert(path, Err(why))
+                }
+                _ => _ = due.insert(key),
+            }
+        }
+        self.settle(folder, present, wanted, |it| due.contains(it)).await.map(|_| Vec::new())
+    }
+
+    /// So that its history stays with it. One that cannot be renamed is copied, as if it had left.
+    async fn rename_back(
+        &self,
+        folder: &Folder,
+        present: Present,
+        wanted: &Wanted,
+    ) -> Result<Present> {
+        let by_id = BTreeMap::from_iter(present.values().map(|it| (it.id, it)));
+        let free =
+            wanted.iter().filter(|(key, _)| folder.way.is_empty() && !present.contains_key(key));
+        let renames = Vec::from_iter(free.filter_map(|(_, wanted)| {
+            let entry = *by_id.get(&wanted.version?.0)?;
+            let from = Seen { at: entry.place(), version: entry.made_by };
+            let (path, leaving) = (below(&folder.path, &entry.name), Change::Clear(from.clone()));
+            let stays = entry.is_conflicted()
+                || self.is_marker(folder, &wanted.name)
+                || super::restore::spare_locks(self.context, &path, &leaving).is_err();
+            let change = respelling(entry, from, &wanted.name).filter(|_| !stays)?;
+            let (path, version) =
+                (below(&folder.path, &wanted.name), wanted.version.map(|it| it.1));
+            let renaming = async move {
+                if self.context.request(change).await.is_ok() {
+                    self.results.lock().insert(path, Ok(version));
+                }
+            };
+            Some(renaming.boxed())
+        }));
+        if renames.is_empty() {
+            drop(renames);
+            return Ok(present);
+        }
+        stream::iter(renames).buffered(CHANGES_AT_ONCE).count().boxed().await;
+        follow::catch_up(self.context.parts).await?;
+        self.list(folder.id).await
     }
 
     async fn empty(&self, mut level: Vec<Folder>) {
@@ -143,8 +238,10 @@ impl Thaw<'_> {
         while !level.is_empty() {
             let visits = level.iter().map(|it| {
                 let listed = async move {
-                    let _turn = self.turns.acquire().await?;
+                    let turn = self.turns.acquire().await?;
                     let present = self.list(it.id).await?;
+                    drop(turn);
+                    let present = self.unmark(it, present, nothing).await?;
                     let inside = it.subfolders(&present, nothing, false);
                     listings.lock().insert(it.id, present);
                     Ok(inside)
@@ -157,7 +254,12 @@ impl Thaw<'_> {
         while let Some(level) = levels.pop() {
             let visits = Vec::from_iter(level.iter().map(|it| {
                 let present = listings.lock().remove(&it.id).unwrap_or_default();
-                (it, self.settle(it, present, nothing).map(|done| done.map(|_| Vec::new())).boxed())
+                (
+                    it,
+                    self.settle(it, present, nothing, |_| true)
+                        .map(|done| done.map(|_| Vec::new()))
+                        .boxed(),
+                )
             }));
             self.each(visits).await;
         }
@@ -169,10 +271,12 @@ impl Thaw<'_> {
         folder: &Folder,
         mut present: Present,
         wanted: &Wanted,
+        is_due: impl Fn(&NameKey) -> bool,
     ) -> Result<Present> {
         let Folder { id, ref path, ref way, .. } = *folder;
         let names = BTreeSet::from_iter(wanted.keys().chain(present.keys()).cloned());
-        let mut unsettled = Vec::from_iter(names.into_iter().filter(|it| folder.touches(it)));
+        let mut unsettled =
+            Vec::from_iter(names.into_iter().filter(|it| folder.touches(it) && is_due(it)));
         let _turn = self.turns.acquire().await?;
         for _ in 0..MAX_CHANGES_TO_A_NAME {
             // A folder on the way need only be there.

@@ -66,7 +66,8 @@ impl Survey {
             let filled = files.iter().map(|it| it.0).chain(staged.iter().map(|it| it.0));
             let (filled, mut is_whole) = (HashSet::from_iter(filled), true);
             for (spot, file) in files {
-                holdings.set(spot, file.size, vec![Needed { file, only: only.remove(&spot) }]);
+                let needed = Needed { file, only: only.remove(&spot) };
+                holdings.set(spot, needed.size(), vec![needed]);
                 tokio::task::consume_budget().await;
             }
             for (spot, id, size) in staged {
