@@ -2,6 +2,18 @@
 
 **Found by** an independent test of release 1, with real pip.
 
+## pip
+
+**Showed.** Ann, Bob and Ann upgraded one package. Her second upgrade exited 0, but every module conflicted, so everyone ran Bob's.
+
+**Cause.** pip compiles what it installs. That read made her user a reader, and [publishing in turns](../../docs/semantics.md) is only for one who has only written.
+
+**Fix.** A process that reads back what it has itself written, and had never read there, leaves its user a publisher. Nothing else goes by that mark.
+
+**Test.** `publishing::y19_*` in `drive`. The simulator's checker makes the same exception.
+
+**Left.** If another program of hers has read the old module, as an import without bytecode does, her next upgrade still conflicts.
+
 ## Bytecode
 
 **Showed.** A module was replaced by one of the same size and time. Every machine but the installer's went on running the old one.

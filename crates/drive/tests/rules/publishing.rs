@@ -131,3 +131,20 @@ fn x2_a_copy_that_makes_a_backup_on_its_way_is_no_publisher() {
         assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "two".into()));
     }
 }
+
+/// As pip does, to compile it.
+#[test]
+fn y19_reading_back_what_it_has_written_leaves_a_publisher_one() {
+    for (way, is_read_by_another) in WAYS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (hub, mut a, mut b) = after_two_turns(way, |a| {
+            let installer = process();
+            a.write(&installer, FILE, "one");
+            is_read_by_another.then(|| a.read(&process(), FILE));
+            a.read(&installer, FILE);
+        });
+        publish(&mut a, [&process(); 2], way, "three");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts().is_empty(), !is_read_by_another, "{way:?}");
+        assert_eq!(b.peek(FILE), if is_read_by_another { "two" } else { "three" }, "{way:?}");
+    }
+}

@@ -781,6 +781,8 @@ impl Memory {
         let is_reader = old.is_some_and(|it| it.origin == Origin::Reading);
         let is_preview = old.is_some_and(|it| it.is_preview);
         let has_only_opened = origin != Origin::Reading && old.is_some_and(|it| it.has_only_opened);
+        let has_only_read_back =
+            origin != Origin::Reading && old.is_some_and(|it| it.has_only_read_back);
         let is_own_save = (origin == Origin::Saving && owner == Owner::User(caller.uid))
             || old.is_some_and(|it| it.is_own_save && it.base == base);
         let origin = match old {
@@ -791,6 +793,7 @@ impl Memory {
             is_preview,
             is_own_save,
             has_only_opened,
+            has_only_read_back,
             ..Record::by(caller, owner, base, origin)
         });
     }

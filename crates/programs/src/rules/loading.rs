@@ -368,6 +368,7 @@ impl Memory {
         {
             self.put_behind(Behind { owner, ..users });
         }
+        let has_only_read_back = self.is_only_reading_back(now, caller, owner, seen.version);
         let is_behind = self.behind_of(owner).is_some();
         let is_same = old.is_some_and(|it| it.base.version() == Some(seen.version));
         let needed = self.behind_of(owner).or(old.as_ref().map(Behind::of)).map(|it| it.had_read);
@@ -404,7 +405,7 @@ impl Memory {
                 .map_or(self.behind_of(owner).is_some_and(|it| it.is_reader), |it| it.has_read());
         let has_file = is_shown && (is_load || extent == Extent::Most);
         let first_move = old.and_then(|it| it.first_move).filter(|_| !has_file);
-        let mut record = Record { has_only_opened, first_move, ..record };
+        let mut record = Record { has_only_opened, has_only_read_back, first_move, ..record };
         if let Owner::Process(_) = owner {
             let unrecorded = if is_behind { Extent::Most } else { Extent::NOTHING };
             let held = old.map_or(unrecorded, |it| it.held());
@@ -417,6 +418,17 @@ impl Memory {
                 || matches!(held, Extent::Bytes(bytes) if seen.bytes >= bytes);
         }
         self.set(Record { extent, had_read, has_caught_up, has_older, has_copied, ..record });
+    }
+
+    /// Whether the caller wrote `version`, and `owner` has read nothing there except in that way.
+    fn is_only_reading_back(&self, now: Now, caller: &Caller, owner: Owner, version: OpId) -> bool {
+        let is_author = self.of(Owner::Process(caller.process), now).is_some_and(|it| {
+            it.base == Base::Edited(version)
+                && ((it.origin == Origin::Saving && !it.has_only_appended) || it.has_only_read_back)
+        });
+        let mut known =
+            self.of(owner, now).map(|it| Behind::of(&it)).into_iter().chain(self.behind_of(owner));
+        is_author && !caller.process.is_client() && !known.any(|it| it.has_read_others())
     }
 
     /// A shell that has run a command to load the file does not save for the program that started it.

@@ -2,12 +2,14 @@
 //!
 //! If it holds no version from there, and its user has only ever written there, that user's old save
 //! says nothing of it. So it replaces the version that it moved, whose owners are always told.
+//! A program that reads back what it has written, as an installer does, has still only written.
 
 use rushes_ledger::{Base, Name, OpId, Place};
 
 use super::bases::{Target, family};
 use super::replaced_folders::Former;
 use crate::state::bases::{Memory, Origin, Owner};
+use crate::state::behind::Behind;
 use crate::{Basis, Caller, Judge, spot_of};
 
 impl Judge {
@@ -71,10 +73,13 @@ impl Judge {
         let memories = Vec::from_iter(here.into_iter().chain(earlier));
         let is_own = |owner| matches!(owner, Owner::Process(it) if family.contains(&it));
         let holds_version = |memory: &Memory| {
-            memory.behind.iter().any(|it| is_own(it.owner) || (it.owner == user && it.is_reader))
+            memory
+                .behind
+                .iter()
+                .any(|it| is_own(it.owner) || (it.owner == user && it.has_read_others()))
                 || memory.records.iter().any(|it| {
                     (is_own(it.owner) && it.origin != Origin::Missing)
-                        || (it.owner == user && it.origin == Origin::Reading)
+                        || (it.owner == user && Behind::of(it).has_read_others())
                 })
         };
         memories.iter().any(|it| it.behind_of(user).is_some())

@@ -84,6 +84,9 @@ pub(crate) struct Record {
     /// It counts as a reader for opens through which it was seen to read nothing, as `flock` makes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_opened: bool,
+    /// It is a reader only by reading back what the same process had written.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_read_back: bool,
     /// A process has written there only by appending, or a user did so last. So it holds no version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_appended: bool,
@@ -165,6 +168,7 @@ impl Record {
             spilled_behind: None,
             spilled_after: None,
             has_only_opened: false,
+            has_only_read_back: false,
             has_only_appended: false,
             most_held: Extent::Most,
             has_reread: false,

@@ -14,6 +14,9 @@ pub(crate) struct Behind {
     pub had_read: Extent,
     /// It had read the file, and not only written it.
     pub is_reader: bool,
+    /// As in [`Record`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_read_back: bool,
     /// It has read a little of the last version that it missed.
     pub has_peeked: bool,
     /// That version is a render.
@@ -54,6 +57,7 @@ impl Behind {
             knew: record.base.version().unwrap_or(OpId::NONE),
             had_read: record.had_read.unwrap_or(record.extent),
             is_reader: record.origin == Origin::Reading,
+            has_only_read_back: record.has_only_read_back,
             has_peeked: false,
             missed_render: false,
             missed_link: false,
@@ -66,6 +70,11 @@ impl Behind {
             is_copied: false,
             inherited_at: record.inherited_at,
         }
+    }
+
+    /// Whether it has read anything there that the reading process had not written.
+    pub fn has_read_others(&self) -> bool {
+        self.is_reader && !self.has_only_read_back
     }
 
     /// The only version that it may still replace, if there is any.
@@ -92,7 +101,9 @@ impl Memory {
         let own = self.behind.iter_mut().filter(|it| it.owner == behind.owner);
         for it in own {
             (it.has_peeked, it.is_local) = (false, false);
+            let has_read_others = it.has_read_others() || behind.has_read_others();
             it.is_reader |= behind.is_reader;
+            it.has_only_read_back = it.is_reader && !has_read_others;
             it.had_read = it.had_read.max(behind.had_read);
             it.missed_user |= behind.missed_user;
         }
