@@ -162,6 +162,7 @@ The testers and reviewers in these pages are language models that had not writte
 - [A review of the tests that the fixes changed](changed-tests.md)
 - [Reading the code against what it relies on](review.md)
 - [A second review of access](access-review.md)
+- [One gate between projects](one-gate-between-projects.md)
 - [Suspected faults, and what came of them](suspected-faults.md)
 - [Every recovery in the manual, under load](recovering-under-load.md)
 - [Trying to break growing files and `--wait-for-hub`](breaking-growing-files.md)

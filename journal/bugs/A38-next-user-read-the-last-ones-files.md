@@ -21,3 +21,13 @@ Test: `a38_the_last_users_saves_*` in `studio/enrolment/ending.rs`.
 **Left.** `status` and `notices` can name the last user's paths. The account that owns the data folder can read its raw files.
 
 **Ended** by [the rule that a data folder has one user](V19-revoked-laptop-says-ready.md), for every `join` from now on.
+
+## Folders that had already changed user
+
+**Found by** an independent test of release 1: such a folder named the last user's paths, and committed her saves as the new user's.
+
+**Fix.** It does not mount while it has her queued, open or remembered saves, and keeps them. `join` takes an invitation for her, although the folder has since been another's.
+
+**Test.** `a38_a_folder_with_the_last_users_saves_*` in `studio/enrolment/ending.rs`. It replaces the test that such saves are sent as the new user's.
+
+**Left.** A folder that release 1 has mounted for the new user is refused only for queued saves in projects that this user may not read. If it then joins for the last user, the new one's saves go as hers.

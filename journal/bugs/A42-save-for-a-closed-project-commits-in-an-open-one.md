@@ -33,3 +33,18 @@ One that has had no answer fails as unknown and stays queued, marked on the disk
 **Cost.** One commit's wait, with the kernel's locks on both parents held. A folder with long uploads cannot change project until they end. If the rename was over an empty folder, that is gone even if it fails.
 
 **Left.** A file that was open before the rename saves wherever its folder ends up.
+
+## The rest, in release 2
+
+**Found by** an independent test of release 1. A move that failed had still deleted the empty folder in its way, and had made a conflict with a file of the other project.
+A call by the new path waited for the verdict, and went on in the old project. So did a file that had been open.
+
+**Fix.** The folder in the way is part of the move, and goes only if that commits. The folder's files are judged after the move, and not at all if it has failed.
+Once the rename has returned, a change is refused and never waits. It is refused for a second after the hub's refusal too, if a program has just been trying, since the kernel may still have the path.
+Open files are marked with the new project until the rename has a certain answer, so their saves stay on the workstation if the move fails.
+
+**Tried.** Refusing a move onto an empty folder is simpler, but programs expect that to work.
+
+**Test.** `crossing::a42_*` and `crossing::y4_*` in the drive's tests, and `leaks::a42_*` in the ledger's.
+
+**Cost.** After a move that had no answer and was then refused, each file that was open needs a rename by its author.
