@@ -24,6 +24,7 @@ pub(super) async fn run(parts: Arc<Parts>) {
     let (mut lists, mut states) = (colleagues.list.subscribe(), colleagues.is_online.subscribe());
     let (mut met, mut ungreeted) = (BTreeMap::new(), BTreeSet::new());
     let mut rights = colleagues.list().desks.get(&parts.member.id).cloned();
+    let mut last_roster = rosters.borrow().clone();
     loop {
         let (roster, list) =
             (rosters.borrow_and_update().clone(), lists.borrow_and_update().clone());
@@ -45,6 +46,8 @@ pub(super) async fn run(parts: Arc<Parts>) {
         let has_other_rights =
             std::mem::replace(&mut rights, now_has).is_some_and(|it| Some(it) != rights);
         let is_presuming = colleagues.links.presumed().is_some();
+        let has_grace = colleagues.links.note_roster(&last_roster, &roster);
+        last_roster = roster.clone();
         let in_reach = links::to_ask(&parts);
         let must_greet = parts.local.with_drive(|drive, _| {
             drive.set_colleagues_in_reach(in_reach);
@@ -65,6 +68,7 @@ pub(super) async fn run(parts: Arc<Parts>) {
             changed = rosters.changed() => if changed.is_err() { return },
             _ = lists.changed() => {}
             () = sleep(links::MEETING_TIME), if is_presuming => {}
+            () = sleep(links::GRACE), if has_grace => {}
             _ = states.changed() => states.mark_changed(),
         }
     }

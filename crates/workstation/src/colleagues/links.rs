@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::MachineId;
+use rushes_office::Roster;
 use rushes_wire::{Connection, Error, Expect, Identity, Priority};
 use tokio::time::sleep;
 
@@ -26,6 +27,8 @@ const WAKING_TIME: Duration = Duration::from_secs(5);
 /// Five seconds in all. Gossip gives a machine up sooner than that, unless it is back.
 const RESTART_TICK: Duration = Duration::from_millis(20);
 const RESTART_TICKS: u32 = 250;
+/// What is left of those when gossip gives a machine up.
+pub(super) const GRACE: Duration = Duration::from_secs(4);
 /// By then gossip has told a workstation that has just started who is there.
 pub(super) const MEETING_TIME: Duration = Duration::from_millis(500);
 /// By then gossip has told of a machine that has called.
@@ -47,6 +50,8 @@ struct State {
     open: HashMap<MachineId, (Connection<ColleaguesProtocol>, Instant)>,
     /// Where each is reached, and when it last called.
     callers: HashMap<MachineId, (SocketAddr, Instant)>,
+    /// Where each was, and when gossip gave it up. One that stops says so, and is never a suspect.
+    given_up: HashMap<MachineId, (SocketAddr, Instant)>,
     silent: BTreeSet<MachineId>,
     /// They have shown that the hub may lack their locks or saves.
     adrift: BTreeSet<MachineId>,
@@ -66,6 +71,15 @@ pub(super) enum Unanswered {
     Untrusted,
 }
 
+impl State {
+    fn note_roster(&mut self, before: &Roster, now: &Roster) -> bool {
+        let gone = before.suspects().iter().filter_map(|id| before.member(*id));
+        self.given_up.extend(gone.map(|it| (it.id, (it.address, Instant::now()))));
+        self.given_up.retain(|id, (_, at)| now.member(*id).is_none() && at.elapsed() < GRACE);
+        !self.given_up.is_empty()
+    }
+}
+
 impl Links {
     pub fn new(identity: Identity, remembered: BTreeSet<MachineId>) -> Self {
         Self { identity, started: Instant::now(), remembered, state: Mutex::default() }
@@ -79,6 +93,17 @@ impl Links {
     pub fn note_drift(&self, colleague: MachineId, is_adrift: bool) {
         let adrift = &mut self.state.lock().adrift;
         _ = if is_adrift { adrift.insert(colleague) } else { adrift.remove(&colleague) };
+    }
+
+    /// Call it with each new roster, and the one before. Returns whether any desk is in its [`GRACE`].
+    pub fn note_roster(&self, before: &Roster, now: &Roster) -> bool {
+        self.state.lock().note_roster(before, now)
+    }
+
+    /// Its address, if it may only be restarting.
+    fn in_grace(&self, id: MachineId) -> Option<SocketAddr> {
+        let (address, at) = *self.state.lock().given_up.get(&id)?;
+        (at.elapsed() < GRACE).then_some(address)
     }
 
     fn caller(&self, id: MachineId) -> Option<SocketAddr> {
@@ -122,7 +147,8 @@ pub(super) fn to_ask(parts: &Parts) -> BTreeSet<MachineId> {
     let presumed = parts.colleagues.links.presumed().into_iter().flatten().copied();
     let roster = parts.swarm.office().roster();
     let all = presumed.chain(roster.members().iter().map(|it| it.id)).chain(in_reach(parts));
-    all.filter(|id| *id != parts.member.id).collect()
+    let given_up = Vec::from_iter(parts.colleagues.links.state.lock().given_up.keys().copied());
+    all.chain(given_up).filter(|id| *id != parts.member.id).collect()
 }
 
 pub(super) fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
@@ -191,7 +217,8 @@ async fn outlast_restart<T, F: Future<Output = Result<T, Unanswered>>>(
 fn is_awaited(parts: &Parts, colleague: MachineId) -> bool {
     let links = &parts.colleagues.links;
     if parts.swarm.office().roster().member(colleague).is_none() {
-        return links.presumed().is_some_and(|it| it.contains(&colleague));
+        return links.presumed().is_some_and(|it| it.contains(&colleague))
+            || (links.in_grace(colleague).is_some() && may_object(parts, colleague));
     }
     may_object(parts, colleague) && parts.swarm.silence().is_none()
 }
@@ -209,7 +236,9 @@ async fn call_once(
 ) -> Result<Response, Unanswered> {
     let links = &parts.colleagues.links;
     let own = parts.swarm.office().roster().member(parts.member.id).map(|it| it.address);
-    let (own, theirs) = own.zip(address_of(parts, colleague)).ok_or(Unanswered::Down)?;
+    let (own, theirs) = own
+        .zip(address_of(parts, colleague).or_else(|| links.in_grace(colleague)))
+        .ok_or(Unanswered::Down)?;
     let silence = async {
         for _ in 0..ticks {
             sleep(SILENCE_TICK).await;
@@ -260,6 +289,24 @@ mod tests {
 
     use super::Unanswered::*;
     use super::*;
+
+    #[test]
+    fn z75_a_desk_that_gossip_has_given_up_is_remembered_and_one_that_has_stopped_is_not() {
+        let member = |id| rushes_office::Member {
+            id: MachineId(id),
+            address: ([127, 0, 0, 1], 1).into(),
+            weight: 1,
+            disk: rushes_format::DiskId(1),
+            generation: 1,
+            is_slow: false,
+            switch: None,
+        };
+        let before = Roster::new([1, 2, 3].map(member).into());
+        let before = before.with_suspects([1, 2].map(MachineId).into());
+        let mut state = State::default();
+        state.note_roster(&before, &Roster::new(vec![member(1)]));
+        assert!(state.given_up.keys().eq([&MachineId(2)]));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn w121_a_colleague_that_is_restarting_is_asked_again_until_it_answers() {
