@@ -9,6 +9,8 @@
 | Z72 | An honest save put back 40 paths of its own machine, which outweighed the one line that it kept | In text, any line that is kept spares a process that has loaded only the colleague's version |
 | Z73 | An outdated save made the colleague's change in another place, and passed for keeping it | One that puts back all of their changes in their places is suspected |
 
+**Also.** Where two Unix users knew a file, as behind a gateway, a save was compared with its own user's last one, so an undo conflicted. The mount now remembers who made its latest changes, until it restarts (`users::k1_*` in `drive`).
+
 **Tests.** `z70_*` and `z72_*` in `programs/src/undoing.rs`. Z71 has no test here yet.
 
 **Left.** An outdated save that shares a change with the colleague's, such as today's date in a header, still commits with a notice (`known_bug_z73_*`).

@@ -25,7 +25,9 @@ impl Drive {
             || theirs.content == put.content
             || is_rerender
             || (proof.keeps == Some(base) && !proof.is_blind && !proof.overwrites)
-            || (theirs.author.machine == self.machine && !self.judge().has_several_users(&spot))
+            || (theirs.author.machine == self.machine
+                && (!self.judge().has_several_users(&spot)
+                    || self.judge().is_own_work(base, &proof.uids)))
         {
             return None;
         }

@@ -405,3 +405,18 @@ fn another_users_removal_counts_against_a_save_that_reaches_the_name_meanwhile()
     a.sync();
     assert!(a.was_told("replaced"), "{:?}", a.status().notices);
 }
+
+#[test]
+fn k1_content_is_compared_with_another_users_save_and_never_with_ones_own() {
+    for (style, is_bobs) in Style::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let ((_hub, mut a, _b), ann, bob) = (pair_with_file(), process(), bob());
+        [&ann, &bob].iter().for_each(|it| drop(a.read(it, "p/f")));
+        a.save(if is_bobs { &bob } else { &ann }, "p/f", "edited", style).unwrap();
+        a.sync();
+        a.read(&ann, "p/f");
+        a.divert_next_batch = true;
+        a.write(&ann, "p/f", "undone");
+        a.run();
+        assert_eq!(a.drive.replacement(&a.diverted[0]).is_some(), is_bobs, "{style:?}");
+    }
+}

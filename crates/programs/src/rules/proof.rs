@@ -24,6 +24,9 @@ pub enum Fate {
     Deleted,
 }
 
+/// Forgetting one can only add a conflict.
+const MAX_MAKERS: usize = 1 << 14;
+
 impl Judge {
     /// `read` is all that is known to have reached the program through one open, or its copy.
     pub fn note_delivery(&mut self, now: Now, by: &Caller, reading: &Reading, read: BytesRead) {
@@ -114,6 +117,11 @@ impl Judge {
         uids.iter().any(|uid| self.loads.of(version, *uid).next().is_some())
     }
 
+    /// Whether one user made `version` here, and `uids` is only that user.
+    pub fn is_own_work(&self, version: OpId, uids: &[u32]) -> bool {
+        self.loads.makers.iter().find(|it| it.0 == version).is_some_and(|it| uids == [it.1])
+    }
+
     pub fn has_several_users(&self, spot: &Spot) -> bool {
         let records = self.bases.get(spot, &[]).records;
         records.iter().filter(|it| matches!(it.owner, Owner::User(_))).count() > 1
@@ -174,6 +182,10 @@ impl Judge {
         let clients = distinct(makers.iter().filter_map(|it| it.process.client()));
         let first = makers.first().filter(|_| !versions.is_empty());
         let work = first.map(|it| self.works.join(now, it, op));
+        if let (&[uid], Fate::Replaced) = (&uids[..], fate) {
+            self.loads.makers.truncate(MAX_MAKERS - 1);
+            self.loads.makers.push_front((op, uid));
+        }
         Proof { uids, loaded, second_hand, clients, work, ..Proof::default() }
     }
 
