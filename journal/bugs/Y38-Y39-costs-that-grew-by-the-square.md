@@ -7,3 +7,12 @@
 | Repointing `latest` grew a viewer's journal by the square | A user's record kept every lead alive, though only processes' bases pass on | Such a lead is neither copied nor kept once its readers have ended | `scale::bounds::y38_*`, which failed without the fix |
 | Saves of one file took a round trip each after an outage | Each asked for a new receipt only when the one before had left | Voiding a receipt asks for the next | `scale::queue::y39_*`, not seen to fail for that reason |
 | Over 4,096 conflicts slowed every call | Each call tried to pack them | Those that packing has passed over do not count | Only the independent test's script |
+| A store behind a slow bucket held 18 MiB for each desk | Only each connection had a budget | Offered blocks share 128 MiB, and wait for it. Unoffered ones share 32 MiB, past which they are refused and then offered | Only the independent test's script |
+
+An offer takes its room only once its uplink's turn has come, or one slow office would hold it all. The refusal is an ordinary
+failure with a known text, so release 1's workstations understand it, and try again later. With 192 MiB, an unoptimised store still grew by 404 MiB beside 40
+desks, and with 128 MiB by 367, against 760 before. The budget also caps a store at 128 MiB for each of the bucket's round trips, which was not measured.
+
+**Not attempted.** One file that every reconnecting desk has saved still costs the hub by the cube. Sending only a file's last
+entry in each message would drop steps from `rushes changes`. The leader's growth (K21), streams' budget (D117) and the
+reconnection of 400 on S3 (U24) were not looked at.

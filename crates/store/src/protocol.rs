@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_IDS: usize = 16_384;
 /// As many of the longest as fit a message.
 pub const OBJECT_NAMES_PER_PAGE: usize = 4096;
+/// The failure of a put that came unoffered. Its sender should offer the block, and so wait its turn.
+pub const NO_ROOM: &str = "the store has too many blocks waiting for its bucket";
 /// The largest named object.
 pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
 /// The largest segment of the hub's log.

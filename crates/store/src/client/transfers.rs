@@ -114,10 +114,13 @@ pub(super) async fn put(
         }
     }
     let lane = if is_small { Priority::Streaming } else { Priority::Save };
-    let put = Request::Put { transfer, id, wants_receipt: wants_receipt && is_small };
-    match connection.ask(put, block.bytes().clone(), lane).await?.head {
+    let request = Request::Put { transfer, id, wants_receipt: wants_receipt && is_small };
+    match connection.ask(request, block.bytes().clone(), lane).await?.head {
         Response::Stored => Ok(None),
         Response::Receipt(receipt) => Ok(Some(receipt)),
+        Response::Failed(why) if is_small && why == crate::protocol::NO_ROOM => {
+            Box::pin(put(connections, block, urgency, 0, held_since, false)).await
+        }
         other => Err(other.into()),
     }
 }
