@@ -20,7 +20,9 @@ readers were forgotten only hourly.
   (`workstation/src/submit/renewing.rs`). So a mount that is stuck but running keeps its locks.
 
 **Test.** `scale::bounds::y33_*`. The first failed without the fix. The second compares an editor among 150 readers with
-one alone, and passed before too.
+one alone, and passed before too. The renewing thread has only a unit test of what it remembers. By hand, with a holder's data
+disk frozen for 45 s, release 1 gave a colleague the lock after 20 s, and this release never did. In the independent test's
+scripts, the longest read fell from up to 62 s to 0.1 s.
 
 **Tried.** Scanning only the name's rows, as first proposed, leaves each save a cost for each reader.
 

@@ -1,6 +1,7 @@
 //! Three desks take turns to add one to a number, while messages overtake each other, the hub comes
 //! and goes for each, and desks restart. A lock never has two holders, and no turn is lost or conflicts.
 //! With a slow hub, batches and their answers also take time, or outlast a cut, and no lock may be left.
+//! In an unsettled office, Bob also moves the file without its lock, desks pause, and their lists differ.
 //!
 //! `OFFICE_FIRST_SEED` and `OFFICE_SEEDS` choose other seeds, and more.
 
@@ -54,6 +55,11 @@ struct Run {
     /// Then each lock also names its holder.
     is_hub_slow: bool,
     batches: Vec<Batch>,
+    is_unsettled: bool,
+    /// Every path that the file has had.
+    paths: Vec<String>,
+    /// It runs and hears nothing, and is waited for.
+    paused: Option<usize>,
     edit_count: usize,
     story: Vec<String>,
 }
@@ -69,11 +75,17 @@ impl Drop for Run {
 impl Run {
     fn step(&mut self) {
         let desk = self.rng.random_range(0..NAMES.len());
+        if self.is_unsettled && self.rng.random_ratio(1, 20) {
+            self.unsettle(desk);
+        }
         match self.rng.random_range(0..100) {
+            0..30 | 72..84 | 92..99 if self.paused == Some(desk) => {}
             0..30 => self.run_program(desk),
             30..72 if !self.messages.is_empty() => {
                 let any = self.rng.random_range(0..self.messages.len());
-                self.deliver(any);
+                if self.paused != Some(self.messages[any].1) {
+                    self.deliver(any);
+                }
             }
             30..60 if !self.batches.is_empty() => {
                 let any = self.rng.random_range(0..self.batches.len());
@@ -86,6 +98,45 @@ impl Run {
             _ => self.let_leases_lapse(),
         }
         self.post_questions();
+    }
+
+    fn unsettle(&mut self, desk: usize) {
+        match self.rng.random_range(0..4) {
+            0 if matches!(self.programs[BOB], Program::Idle) => {
+                let (from, number) = (self.path_at(BOB), self.paths.len());
+                let bob = &mut self.office.desks[BOB];
+                let to = match self.rng.random() {
+                    true => format!("p/bin {number}.avb"),
+                    false => bob
+                        .mkdir(&format!("p/{number}"))
+                        .map(|_| format!("p/{number}/bin.avb"))
+                        .unwrap(),
+                };
+                if from.is_some_and(|it| bob.rename(&process(), &it, &to).is_ok()) {
+                    self.tell(BOB, format!("moves it to {to}"));
+                    self.paths.push(to);
+                }
+            }
+            1 => self.paused = Some(desk),
+            2 => {
+                self.tell(desk, "knows its colleagues only by their cards");
+                let drive = &mut self.office.desks[desk].drive;
+                drive.set_colleagues(Default::default());
+                let editor = User { all_projects: true, ..User::default() };
+                for other in (0..NAMES.len()).filter(|it| *it != desk) {
+                    drive.set_claimant(id(other), Some((NAMES[other].into(), editor.clone())));
+                }
+            }
+            _ => self.paused = None,
+        }
+    }
+
+    fn path_at(&mut self, desk: usize) -> Option<String> {
+        let station = &mut self.office.desks[desk];
+        match &self.paths[..] {
+            [only] => Some(only.clone()),
+            all => all.iter().rfind(|it| station.stat(it).is_ok()).cloned(),
+        }
     }
 
     fn post_questions(&mut self) {
@@ -166,10 +217,10 @@ impl Run {
     fn run_program(&mut self, desk: usize) {
         self.programs[desk] = match std::mem::take(&mut self.programs[desk]) {
             Program::Idle => {
+                let Some(path) = self.path_at(desk) else { return };
                 let (caller, station) = (process(), &mut self.office.desks[desk]);
-                let opened = self
-                    .uses_flock
-                    .then(|| station.open(&caller, "p/bin.avb", OpenFlags::default()));
+                let opened =
+                    self.uses_flock.then(|| station.open(&caller, &path, OpenFlags::default()));
                 opened.transpose().map_or(Program::Idle, |it| Program::Wanting(caller, it))
             }
             Program::Wanting(caller, opened) => self.try_lock(desk, caller, opened),
@@ -181,6 +232,7 @@ impl Run {
                     Some(opened) => {
                         let station = &mut self.office.desks[desk];
                         let count: usize = station.disk.drafts[&opened.draft].parse().unwrap();
+                        assert_eq!(count + 1, self.edit_count, "a holder has missed a turn");
                         station.judge(|it, now| it.read_through(now, opened.handle));
                         station.put(opened, &(count + 1).to_string());
                         station.fsync(opened);
@@ -360,7 +412,7 @@ impl Run {
         (0..2).for_each(|_| self.office.desks.iter_mut().for_each(Station::sync));
         let hub = &self.office.hub;
         let expected = Vec::from_iter((0..=self.edit_count).map(|it| it.to_string()));
-        assert_eq!(hub.history("p/bin.avb"), expected);
+        assert_eq!(hub.history(self.paths.last().unwrap()), expected);
         assert_eq!(hub.conflicts(), [""; 0]);
         let is_left = hub.find(LOCK).is_some_and(|it| it.deleted.is_none());
         assert!(!(self.is_hub_slow && is_left), "the lock is left");
@@ -369,6 +421,10 @@ impl Run {
 }
 
 fn take_turns(uses_flock: bool, uses_folder: bool, is_hub_slow: bool) {
+    take_turns_in(uses_flock, uses_folder, is_hub_slow, false);
+}
+
+fn take_turns_in(uses_flock: bool, uses_folder: bool, is_hub_slow: bool, is_unsettled: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, seeds) = (number("OFFICE_FIRST_SEED", 0), number("OFFICE_SEEDS", SEEDS));
     let run = |seed| {
@@ -385,6 +441,9 @@ fn take_turns(uses_flock: bool, uses_folder: bool, is_hub_slow: bool) {
             messages,
             is_hub_slow,
             batches: Vec::new(),
+            is_unsettled,
+            paths: vec!["p/bin.avb".into()],
+            paused: None,
             edit_count: 0,
             story,
         };
@@ -418,4 +477,9 @@ fn w117_no_lock_file_is_left_or_conflicts_when_the_hub_is_slow() {
 #[test]
 fn w117_no_lock_folder_is_left_or_conflicts_when_the_hub_is_slow() {
     take_turns(false, true, true);
+}
+
+#[test]
+fn y30_y31_desks_take_turns_under_flock_in_an_unsettled_office() {
+    take_turns_in(true, false, false, true);
 }
