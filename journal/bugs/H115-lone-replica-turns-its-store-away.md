@@ -23,6 +23,6 @@ A store that this studio has accepted before offers its bucket to such a hub, wh
 
 **Wrong guess.** The hub was first to read the log through any store that called. But a store that has never been accepted does not listen until it is, so a new studio would have waited for ever.
 
-**Cost.** A new studio's desks are offline until its first store runs.
+**Cost.** A new studio's desks are offline until its first store runs. Scripts that start a store and a desk together then met an offline desk, so a workstation's `join` waits up to five seconds for a first store that has joined.
 
 **Test.** `true_end::h115_*`.

@@ -18,12 +18,24 @@
 |---|---|
 | The store keeps the highest number, and a restore that ends below it is refused | A number says too little. A replica notes its bookmark lazily, so it can have those entries and still seem short. A second store's old number would also fence a hub that was restored with `--accept-loss` |
 | The store keeps the segment itself, and shows it on request | Every reader of the log would need a second way to find its end |
-| **The store keeps the segment, and puts it back** | Chosen. The log is then whole, or has a hole, which every reader already notices. No protocol changes |
+| **The store keeps the segment, and puts it back** | Chosen. The log is then whole, or has a hole, which a restore and a starting replica already notice. No protocol changes |
 
-A store looks for its segment every two seconds, and whenever it is asked where the log ends. It forgets it when the operator accepts an older copy, or if the log's last segment was written later, since the hub has then been recovered through another store.
+A store looks for its segment every two seconds, and whenever it is asked where the log ends. It forgets it when the operator accepts an older copy, or if the log's last segment is of another history, since the hub has then been recovered through another store.
 
 **Cost.** One lookup, and at most one small synced write, every two seconds on each store.
 
-**Left.** If the stores that wrote the end are lost too, "vanished" and "never written" look alike. The comparison of times trusts the store's clock against the bucket's, and errs towards forgetting.
+**Left.** If the stores that wrote the end are lost too, "vanished" and "never written" look alike. If another store wrote the segment with which the log now ends, the times decide, and err towards forgetting.
 
 **Test.** `true_end::k5_*`.
+
+## What the first version of this fix broke
+
+An independent tester tried it within minutes, and found three faults.
+
+| Id | Showed | Cause | Fix |
+|---|---|---|---|
+| Z61 | A running hub never learned of the hole, so a later restore lost every commit since | The guess that every reader notices a hole was wrong for the writer, which looks only at the segment before its own | After a hole, the segment goes back under a name of its own. It shows the log's end, and the next append still meets a gap |
+| Z62 | One rotten bit in the last segment stopped a healthy hub at its next start | The new look at the log's end took a segment that would not open for another hub's | One that the replica has recorded may be damaged |
+| Z66 | The store forgot its segment after `cp -r`, or a clean stop | It compared times, and saved only on a timer | It compares the last 1,024 segments that it wrote, and saves as it stops |
+
+Their tests are `true_end::z6*`.

@@ -85,6 +85,10 @@ impl Replica {
         self.shared.vouching.settle(doubt);
     }
 
+    pub async fn vouched(&self) {
+        self.shared.vouching.settled().await;
+    }
+
     /// Fails while a client must be told nothing.
     pub fn require_vouched(&self) -> Result<(), Unavailable> {
         if self.doubt().is_none() {

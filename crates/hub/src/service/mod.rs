@@ -67,7 +67,7 @@ struct Service {
     codes: OpenCodes,
     /// Stores that are not enrolled, and have no history that this replica lacks.
     heard_out: parking_lot::Mutex<std::collections::BTreeSet<MachineId>>,
-    invited: unvouched::Invited,
+    in_doubt: unvouched::InDoubt,
     read_slots: Semaphore,
     application_slots: Semaphore,
 }
@@ -95,7 +95,7 @@ impl Service {
             feeds: Feeds::default(),
             codes: OpenCodes::default(),
             heard_out: Default::default(),
-            invited: Default::default(),
+            in_doubt: Default::default(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
             application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,
@@ -143,6 +143,7 @@ impl Service {
             .serve_applicants::<JoinProtocol, _>(move |message, responder| {
                 let doorman = doorman.clone();
                 async move {
+                    doorman.await_first_store(&message.head).await;
                     let admission = match doorman.require_vouched_to_admit(&message.head) {
                         Ok(()) => doorman.admit(MachineId(rand::random()), message.head).await,
                         Err(reason) => Err(reason),

@@ -2,6 +2,7 @@
 //! and its bucket back, or to set up a new studio.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_format::Role;
@@ -13,11 +14,18 @@ use rushes_ledger::{self as ledger, Action, InvitationId};
 use super::Service;
 use crate::replica::{Doubt, Unavailable};
 
+/// For a first store that has joined, and may be starting just now.
+const FIRST_STORE_PATIENCE: Duration = Duration::from_secs(5);
 const FRESH_INVITATION: &str = "the bucket. An invitation from before it started may have been \
     used, so make a new one with `rushes invite --role store`";
 
-/// The stores' invitations that were made here in doubt. Any earlier one may be from an old disk.
-pub(super) type Invited = Mutex<BTreeMap<InvitationId, Doubt>>;
+#[derive(Default)]
+pub(super) struct InDoubt {
+    /// The stores' invitations that were made here meanwhile. Any earlier one may be from an old disk.
+    invited: Mutex<BTreeMap<InvitationId, Doubt>>,
+    /// The one that began with no bucket on record.
+    founding: Mutex<Option<Doubt>>,
+}
 
 impl Service {
     pub(super) fn require_vouched_for(
@@ -25,6 +33,7 @@ impl Service {
         asker: Role,
         request: &Request,
     ) -> Result<(), HubError> {
+        let is_founding = self.is_founding();
         match request {
             // An attachment may bring word of a later hub. Its pulses are held back.
             Request::Status | Request::Attach { .. } => Ok(()),
@@ -35,13 +44,13 @@ impl Service {
                 if invitation.role == Role::Store =>
             {
                 if let Some(doubt) = self.replica.doubt() {
-                    let mut invited = self.invited.lock();
+                    let mut invited = self.in_doubt.invited.lock();
                     invited.retain(|_, it| *it == doubt);
                     invited.insert(invitation.id, doubt);
                 }
                 Ok(())
             }
-            _ if goes_with_an_invitation(request) || self.is_founding() => Ok(()),
+            _ if goes_with_an_invitation(request) || is_founding => Ok(()),
             _ => Ok(self.replica.require_vouched()?),
         }
     }
@@ -51,7 +60,7 @@ impl Service {
             return Ok(());
         };
         match ledger::invitation(&self.replica.applied_view(), it.secret.id()) {
-            Some(it) if self.invited.lock().get(&it.id) == Some(&doubt) => Ok(()),
+            Some(it) if self.in_doubt.invited.lock().get(&it.id) == Some(&doubt) => Ok(()),
             Some(it) if it.role == Role::Store => {
                 Err(Unavailable::Waiting(FRESH_INVITATION.into()).into())
             }
@@ -59,9 +68,24 @@ impl Service {
         }
     }
 
-    /// Until a bucket has taken its first step, a studio has no file to show.
+    /// A workstation that is mounted as soon as it has joined would otherwise start offline.
+    pub(super) async fn await_first_store(&self, it: &Application) {
+        let invitation = ledger::invitation(&self.replica.applied_view(), it.secret.id());
+        if invitation.is_some_and(|it| it.role == Role::Workstation)
+            && self.is_founding()
+            && !self.replica.store_addresses().is_empty()
+        {
+            drop(tokio::time::timeout(FIRST_STORE_PATIENCE, self.replica.vouched()).await);
+        }
+    }
+
+    /// Until its first bucket has vouched for it, a studio has no file to show.
     fn is_founding(&self) -> bool {
-        !ledger::has_bucket(&self.replica.local_view())
+        let (doubt, mut founding) = (self.replica.doubt(), self.in_doubt.founding.lock());
+        if !ledger::has_bucket(&self.replica.applied_view()) {
+            *founding = doubt;
+        }
+        doubt.is_some() && doubt == *founding
     }
 
     pub(super) fn require_vouched_to_pulse(&self, asker: Role) -> Result<(), HubError> {

@@ -263,7 +263,11 @@ impl Witness {
         let last = self.store.survey_log().await?.last;
         if last > 0 {
             let sealed = self.store.fetch_segment(last).await?.context("its log is changing")?;
-            self.recognise(last, sealed).await?;
+            // The patrol backs up past one of this hub's own that has rotted.
+            let is_own = last <= self.replica.recorded_end().segment;
+            if !(is_own && self.open(last, sealed.clone()).await.is_err()) {
+                self.recognise(last, sealed).await?;
+            }
         }
         Ok(())
     }

@@ -2,8 +2,10 @@
 //! judge of which hub's history counts. The store cannot read them.
 //!
 //! ```text
-//! v1/log/CHAPTER/NUMBER   one segment; the first is 1
-//! v1/log/CHAPTER.gone     empty: the chapter has been deleted, or is about to be
+//! v1/log/CHAPTER/NUMBER        one segment; the first is 1
+//! v1/log/CHAPTER/NUMBER.lost   a vanished one, put back after a hole: it shows the log's end, and
+//!                              nothing follows on from it, so the hub backs up past the hole
+//! v1/log/CHAPTER.gone          empty: the chapter has been deleted, or is about to be
 //! ```
 //!
 //! A mark stays for ever. Without it, a hub that is far behind would find its next number free.
@@ -15,11 +17,12 @@ use bytes::Bytes;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use super::last_segment::Written;
+use super::objects::Objects;
 use super::{Ailing, Bucket};
 use crate::protocol::{Fullness, LogSurvey, Logged};
 
 pub const LOG_PATH: &str = "v1/log";
+const LOST: &str = ".lost";
 const SEGMENTS_PER_CHAPTER: u64 = 10_000;
 /// A chapter outlives its mark by this long, which is longer than NFS believes a name to be absent.
 const MARK_NOTICE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -30,8 +33,7 @@ impl Bucket {
     pub async fn append_segment(&self, number: u64, bytes: Bytes) -> Result<Logged> {
         let logged = self.create_segment(number, &bytes).await?;
         if logged == Logged::Written {
-            let (bucket, at) = (self.id().into(), SystemTime::now());
-            self.objects.stamps.last_segment.note(Written { bucket, number, bytes, at });
+            self.objects.stamps.last_segment.note(self.id(), number, bytes);
         }
         Ok(logged)
     }
@@ -70,10 +72,12 @@ impl Bucket {
 
     /// Whatever is there, even after a gap.
     pub async fn fetch_segment(&self, number: u64) -> Result<Option<Bytes>> {
-        match self.read_or_pass_over(&segment_path(number)).await? {
-            None => self.confirm().await.map(|()| None),
-            found => Ok(found),
+        for path in [segment_path(number), lost_path(number)] {
+            if let Some(found) = self.read_or_pass_over(&path).await? {
+                return Ok(Some(found));
+            }
         }
+        self.confirm().await.map(|()| None)
     }
 
     /// What the collector may still write in `folder`, whose disk may be a bucket's.
@@ -106,6 +110,7 @@ impl Bucket {
     /// Keeps the last segment that this store wrote on its disk, and in the bucket, where a restore
     /// through any other store must find it too.
     pub async fn keep_last_segment(&self) -> ! {
+        let _at_the_stop = SaveOnDrop(&self.objects);
         let keep = async || {
             let objects = self.objects.clone();
             let saved =
@@ -131,19 +136,24 @@ impl Bucket {
         let (own, listed) = (kept.get(), self.last_listed().await?);
         let last = listed.as_ref().map_or(0, |it| it.0);
         let Some(own) = own.filter(|it| it.number != last) else { return Ok(last) };
-        self.confirm().await?;
-        // An administrator has then recovered the hub without it, through another store.
-        let has_gone_on = listed.is_some_and(|it| SystemTime::from(it.1.last_modified) > own.at);
-        if own.number < last || has_gone_on {
+        if own.number < last {
             kept.forget_if(own.number);
             return Ok(last);
         }
+        self.confirm().await?;
+        if let Some((_, listed)) = listed {
+            let bytes = self.fetch_segment(last).await?.context("the log is changing")?;
+            if !own.follows(last, &bytes, listed.last_modified.into()) {
+                kept.forget_if(own.number);
+                return Ok(last);
+            }
+        }
+        let number = own.number;
         tracing::warn!(
-            "the bucket has lost the end of the hub's log; putting segment {} back",
-            own.number
+            "the bucket has lost the end of the hub's log; putting segment {number} back"
         );
-        self.objects.create(&segment_path(own.number), &own.bytes).await?;
-        Ok(own.number)
+        let path = if number == last + 1 { segment_path(number) } else { lost_path(number) };
+        self.objects.create(&path, &own.bytes).await.map(|_| number)
     }
 
     async fn last_listed(&self) -> Result<Option<(u64, ObjectMeta)>> {
@@ -194,6 +204,16 @@ impl Bucket {
     }
 }
 
+struct SaveOnDrop<'a>(&'a Objects);
+
+impl Drop for SaveOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = self.0.stamps.last_segment.save() {
+            tracing::warn!("cannot keep the end of the hub's log: {error}");
+        }
+    }
+}
+
 fn chapter_of(number: u64) -> u64 {
     number / SEGMENTS_PER_CHAPTER
 }
@@ -210,6 +230,10 @@ fn segment_path(number: u64) -> Path {
     format!("{}/{number:012}", chapter_path(chapter_of(number))).into()
 }
 
+fn lost_path(number: u64) -> Path {
+    format!("{}{LOST}", segment_path(number)).into()
+}
+
 fn number_of(path: &Path) -> Option<u64> {
-    path.filename()?.parse().ok()
+    path.filename()?.trim_end_matches(LOST).parse().ok()
 }
