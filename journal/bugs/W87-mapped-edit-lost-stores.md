@@ -36,6 +36,6 @@ With huge pages on that disk, release 1 lost the whole edit. Three things have c
 
 The last two come from reading. We did not trace the one run in six that failed on a busy machine with small pages, or try the three apart.
 
-**Test.** `full_machine::window::w87_so_does_one_on_a_disk_*`.
+**Test.** `full_machine::window::w87_so_does_one_on_a_disk_*`. Its first two forms passed on release 1: it needs a slow link, and failed only with a larger disk and a file that had content.
 
 **Cost.** A `statvfs` for each write-back, and five seconds before a disk that is really full refuses one.

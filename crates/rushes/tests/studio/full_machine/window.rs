@@ -108,12 +108,15 @@ fn w87_a_mapped_edit_that_is_larger_than_the_disk_keeps_every_store() {
 
 #[test]
 fn w87_so_does_one_on_a_disk_that_gives_scattered_writes_more_room() {
-    let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
+    // Write-backs come out of order only once they have had to wait.
+    let mut spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    spec.mount_arguments.push("--upload-limit=100mbit".into());
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", 2 * DISK_BYTES));
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let options = "remount,huge=within_size";
     succeed(Command::new("mount").args(["-o", options]).arg(a.data.parent().unwrap()));
-    let graded = random_bytes(2, 2 * DISK_BYTES);
-    a.write(MOVIE, "");
-    File::options().write(true).open(a.path(MOVIE)).unwrap().set_len(2 * DISK_BYTES).unwrap();
+    let graded = random_bytes(2, 3 * DISK_BYTES);
+    a.write(MOVIE, random_bytes(1, MIB).repeat(graded.len() / MIB as usize));
     a.sync();
     edit_through_a_mapping(&a, &graded, || ());
     a.wait_for_status("open_files", 0);

@@ -109,6 +109,22 @@ END"
 }
 
 #[test]
+#[should_panic(expected = "it was appended")]
+fn known_bug_w86_so_it_is_by_aio_once_a_second_writer_has_emptied_the_file() {
+    let (_studio, a) = alone_with_file();
+    a.shell(&format!(
+        "python3 - <<'END'
+{AIO}
+first, second = [os.open('p/f', os.O_WRONLY | os.O_APPEND) for _ in range(2)]
+os.ftruncate(second, 0), os.write(second, b'head body')
+by_aio(second, b'HEAD', 0x20)
+END"
+    ));
+    a.sync();
+    assert_ne!(a.text("p/f"), "head bodyHEAD", "it was appended");
+}
+
+#[test]
 fn limit_w89_a_synchronous_write_by_aio_shows_in_parts_as_on_a_local_disk() {
     let (studio, a) = append_asynchronously("os.O_DSYNC");
     let (whole, history) = (a.read("p/take"), a.history("p/take"));
