@@ -111,6 +111,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Waiting for the hub](waiting-for-the-hub.md)
 - [Software that lives on the drive](shared-software.md)
 - [Nodes that can be thrown away](ephemeral-nodes.md)
+- [Waiting for the hub in one place](waiting-in-one-place.md)
 - [An import that catches up](catching-up.md)
 
 ## The hub
