@@ -87,7 +87,7 @@ Version 7 also has the action `Abandon` and the table `&`, for requests for a lo
 
 ## The version of each format, by release
 
-The column "Now" is release 1.
+The column "Now" is release 1. Release 2 has the ninth edition and queue 8, which add rows and fields, and a store's file with its last segment.
 
 | Stored | 0.1.0 | 55cb1c2 | 8cbe9d0 | 87b3e4c | 01544c6b | Now | What changed |
 |---|---|---|---|---|---|---|---|
