@@ -77,9 +77,6 @@ impl<T: Tables> View<'_, T> {
 
     fn restore_step(&self, stored: Stored, at: Time, lag: Duration) -> Option<RestoreStep> {
         (!is_purged(self.tables, stored.entry.id)).then_some(())?;
-        // It was never in the folder's present project, so no time there had it.
-        let project = || self.tables.lineage(stored.entry.parent).project_of(&stored.entry);
-        (stored.is_live() || self.tables.project_of_stored(&stored) == project()).then_some(())?;
         let then = self
             .version_at(&stored, at, lag)
             .filter(|it| it.content.is_some() || it.expired.is_some());

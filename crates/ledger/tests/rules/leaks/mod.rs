@@ -392,3 +392,28 @@ fn z68_a_writer_whose_saves_were_on_their_way_when_its_folder_moved_conflicts_on
         assert_eq!(studio.resend(A, &next) == Ok(Verdict::Committed { file: log.id }), !has_rival);
     }
 }
+
+#[test]
+fn z64_what_was_deleted_before_a_move_is_restored_with_its_path_and_in_place_if_nobody_new_reads_it()
+ {
+    for is_exposed in [false, true] {
+        let (mut studio, closed, cut) = studio();
+        let archive = studio.folder(A, FileId::ROOT, "archive").id;
+        let edit = studio.folder(A, cut.id, "edit");
+        let files = [edit.id, cut.id].map(|it| studio.create(A, it, "a", SECRET));
+        let at = studio.now;
+        studio.now = at + HOUR;
+        [&files[0], &files[1], &edit].iter().for_each(|it| _ = studio.commit(A, delete_of(it)));
+        let to = if is_exposed { studio.project } else { archive };
+        studio.commit(A, rename_of(&studio.file(closed).entry, to, "promo"));
+
+        let (lag, from) = (std::time::Duration::ZERO, Cursor::default());
+        let plan = studio.ask(B, Query::RestorePlan { under: closed, at, lag, from });
+        let Ok(Answer::RestorePlan(plan)) = plan else { panic!("no plan") };
+        plan.items.into_iter().for_each(|step| _ = studio.commit(B, step.change));
+        let top = if is_exposed { "/closed" } else { "/archive/promo" };
+        let back = files.map(|it| studio.file(it.id)).map(|it| (it.path.to_string(), it.deleted));
+        assert_eq!(back, ["cut/edit/a", "cut/a"].map(|it| (format!("{top}/{it}"), None)));
+        assert_private(&studio);
+    }
+}
