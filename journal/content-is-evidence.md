@@ -41,6 +41,7 @@ The workstation sends such a save on a base that matches no version, so the hub 
 
 - Undoing a colleague's whole change by hand while also editing elsewhere is a conflict. So is `cat f; echo old > f` without a lock.
 - So is changing only the lines that a colleague had added, from a program that had the older version, or by copying out and back.
+- Honest turns in Blender now give a quiet notice. Each save changes about 2,400 pieces that hold addresses, and honest and outdated saves both kept 0 to 6 of a colleague's.
 - Every replacement of a colleague's version with a history asks the hub for that history, where before only those after a load did. It may read up to six versions.
 - A batch waits for its comparisons for as long as one ends every 15 seconds. The limit was 5 seconds for them all, which let a large outdated `rsync` through.
 - gzip, zip and Zstandard files are unpacked one comparison at a time, up to 32 MiB packed and 64 MiB unpacked. None of this was timed.

@@ -119,7 +119,8 @@ bpy.context.preferences.filepaths.save_version = 2; bpy.ops.mesh.primitive_cube_
         )
     };
     let first = blender("", "bpy.ops.wm.save_as_mainfile(filepath=os.path.abspath('x.blend'))");
-    assert_silent(&first, &blender("x.blend", "bpy.ops.wm.save_mainfile()"), "p/x.blend");
+    // Each save changes thousands of addresses, so its content cannot be compared (K1).
+    assert_quiet(&first, &blender("x.blend", "bpy.ops.wm.save_mainfile()"), "p/x.blend");
 }
 
 #[test]
@@ -190,6 +191,8 @@ fn c26_an_old_copy_that_is_put_back_is_never_silent() {
     sync(&b, &a);
     run(format!("{copy} backed-up backed-up.bak; {copy} copied $L/.other; cp $L/* ."));
     converge(&a, &b);
-    assert_eq!(crate::loading::conflicted(&b), ["backed-up", "unread"]);
-    assert_told(&b, "had not read it");
+    assert_eq!(crate::loading::conflicted(&b), ["backed-up", "copied", "unread"]);
+    for name in ["p/backed-up", "p/copied", "p/unread"] {
+        assert_eq!(b.text(name), "v1\nbob\n");
+    }
 }
