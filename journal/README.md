@@ -176,6 +176,7 @@ The testers and reviewers in these pages are language models that had not writte
 - [An independent trial of passthrough, locks in a cut office, and offices' own stores](testing-passthrough-locks-and-stores.md)
 - [Testing the takeover of a mount](testing-takeover.md)
 - [Testing the cut office and pipelines](testing-office-and-pipelines.md)
+- [What happens past a bound](bounds.md)
 - [A review of changed tests](third-review.md)
 - [A fourth review of changes to tests and to the product](fourth-review.md)
 
