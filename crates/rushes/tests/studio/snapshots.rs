@@ -226,3 +226,40 @@ fn a41_a_program_in_a_snapshot_opens_nothing_more_once_access_has_ended() {
     viewer_of_film(&it);
     assert!(reads(&withdrawn));
 }
+
+#[test]
+fn z41_z48_y42_a_restore_marks_last_and_keeps_recordings_and_renamed_histories() {
+    use std::io::Write;
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir -p film/out/left film/edit film/ingest; cd film; echo 1 > edit/cut; echo 1 > out/left/z.exr");
+    it.a.sync();
+    it.a.shell("cd film; cat edit/cut; echo 2 > edit/cut; echo 1 > out/m.exr; echo 1 | tee out/DONE out/z.done");
+    it.a.sync();
+    it.a.rushes(&["snapshot", "film", "--name", "lock"]);
+    for point in [&["film/out"][..], &["film", "--snapshot", "lock"]] {
+        it.a.shell("rm -r film/out; [ ! -e film/edit ] || mv film/edit film/old");
+        it.a.sync();
+        it.a.rushes(&[&["restore"], point].concat());
+        let audit = it.admin(&["audit"]);
+        let restored = audit.as_array().unwrap().iter().filter(|it| it["action"] == "restore");
+        let lines = Vec::from_iter(restored.map(|it| it.to_string()));
+        let last = |name| lines.iter().rposition(|it| it.contains(name)).unwrap();
+        assert!(last("z.exr").max(last("m.exr")) < last("DONE").min(last("z.done")), "{lines:?}");
+    }
+    let history = it.a.rushes(&["history", "film/edit/cut", "--json"]);
+    assert!(history.matches("\"version\"").count() >= 2, "{history}");
+
+    it.a.rushes(&["live", "film/ingest"]);
+    let mut recorder = fs::File::create(it.a.path("film/ingest/take.ts")).unwrap();
+    recorder.write_all(b"first").and_then(|()| recorder.sync_all()).unwrap();
+    it.a.sync();
+    let then = jiff::Timestamp::now() + std::time::Duration::from_millis(1);
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    recorder.write_all(b", second").unwrap();
+    drop(recorder);
+    it.a.sync();
+    for path in ["film/ingest/take.ts", "film/ingest"] {
+        it.a.rushes(&["restore", path, "--at", &then.to_string()]);
+    }
+    assert!(it.a.read("film/ingest/take.ts") == b"first, second");
+}

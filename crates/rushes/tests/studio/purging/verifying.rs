@@ -59,3 +59,19 @@ fn e47_a_verify_goes_on_past_files_that_have_been_purged_since_it_listed_them() 
     it.admin(&["purge", "junk", "--now", "--yes"]);
     assert_eq!(it.admin(&["verify", "--resume"])["damaged"], 0);
 }
+
+#[test]
+fn z45_a_snapshots_checkpoint_of_a_recording_is_verified() {
+    use std::io::Write;
+    let it = Years::up(|spec| spec);
+    it.a.shell("mkdir -p film/ingest");
+    it.a.rushes(&["live", "film/ingest"]);
+    let mut recorder = fs::File::create(it.a.path("film/ingest/take.ts")).unwrap();
+    recorder.write_all(&random_bytes(1, 300_000)).and_then(|()| recorder.sync_all()).unwrap();
+    it.a.sync();
+    it.a.rushes(&["snapshot", "film", "--name", "noon"]);
+    recorder.write_all(&random_bytes(2, 300_000)).unwrap();
+    drop(recorder);
+    it.a.rushes(&["sync", ".", "--archived"]);
+    assert_eq!(it.admin(&["verify"])["versions"], 2);
+}

@@ -140,3 +140,34 @@ fn u19_a_lost_save_whose_blocks_have_left_its_office_comes_back_from_another() {
     let back = wait_for("the save is back", || recovered(&far, COMP).pop());
     assert!(far.read(&back) == comp);
 }
+
+fn stored_blocks(studio: &Studio) -> impl Iterator<Item = std::path::PathBuf> {
+    let folders = fs::read_dir(studio.node("store-1").unwrap().bucket().join("v1/blocks")).unwrap();
+    folders.flat_map(|it| fs::read_dir(it.unwrap().path()).unwrap()).map(|it| it.unwrap().path())
+}
+
+#[test]
+fn e12_sync_archived_mends_a_bucket_that_was_swapped_and_the_rotten_blocks_that_a_copy_inherits() {
+    let (studio, a, b) = pair();
+    let [comp, take] = [1, 2].map(|seed| random_bytes(seed, 2 * MIB));
+    a.write(COMP, &comp);
+    a.rushes(&["sync", "--archived"]);
+    studio.stop(&["store-1"]).unwrap();
+    stored_blocks(&studio).for_each(|it| fs::remove_file(it).unwrap());
+    studio.start(&["store-1"]).unwrap();
+    a.write("film/take.mov", &take);
+    a.rushes(&["sync", "--archived"]);
+    studio.administer(&["admin", "verify"]).unwrap();
+
+    for path in stored_blocks(&studio).filter(|it| it.metadata().unwrap().len() > 10_000) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"rotten", 5000).unwrap();
+        file.set_modified(modified).unwrap();
+    }
+    a.shell("cp film/take.mov film/copy.mov; printf marks >> film/comp.exr");
+    a.rushes(&["sync", "--archived"]);
+    studio.wipe(&[&a.name]).unwrap();
+    b.sync();
+    assert!(b.read("film/copy.mov") == take && b.read(COMP) == [&comp[..], b"marks"].concat());
+}
