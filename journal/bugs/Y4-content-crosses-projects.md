@@ -12,6 +12,7 @@ a project that takes another's name, and attributes that follow a file. Taking a
 
 **What a tester then found.** Saves still followed a whole project that was moved into another, or a folder that became one (Z63). Renames and attributes followed a folder (Z65), and are now refused.
 The fix itself had two faults. A stand-in's own new folder could not be renamed (Z67). And a writer whose saves had gone to a stand-in conflicted with itself once it heard of the move (Z68), so the hub now remembers the base that it set out from.
+A third was that a conflict with only one side could be made in a file that stayed in the trash, if a deleted placeholder had last had the name.
 
 **Left.** The tester also saw a file that was written and renamed offline keep both names after such a move, as in release 1. That has not been traced.
 

@@ -142,7 +142,7 @@ pub(super) fn only_one_named<'a>(
                     (None, Some(time)) => format!("departed {time}"),
                     (None, None) => "in use".into(),
                 };
-                format!("\n  {}  at {address}, joined {}, {state}", it.id, it.joined)
+                format!("\n  {}: at {address}, joined {}, {state}", it.id, it.joined)
             };
             let choices = String::from_iter(several.iter().map(describe));
             let what = match several.iter().all(|it| it.role == Role::Hub) {

@@ -417,3 +417,19 @@ fn z64_what_was_deleted_before_a_move_is_restored_with_its_path_and_in_place_if_
         assert_private(&studio);
     }
 }
+
+#[test]
+fn y4_a_conflict_with_only_one_side_is_never_made_in_the_trash() {
+    let (mut studio, closed, _) = studio();
+    let first = studio.create(A, studio.project, "notes", 1);
+    let second = studio.commit(B, save_of(&first, 2));
+    studio.commit(B, rename_of(&second, closed, "notes"));
+    let (purpose, content) = (Purpose::Placeholder, Content::Empty);
+    let claim = Put { purpose, content, ..studio.creation(studio.project, "notes", 0) };
+    let claim = studio.commit(B, claim);
+    studio.commit(B, delete_of(&claim));
+    let save =
+        Put { base: Base::Refilled(first.made_by), ..studio.creation(studio.project, "notes", 3) };
+    let conflict = studio.conflict(A, save);
+    assert_eq!((studio.file(conflict.id).deleted, sides(&conflict)), (None, vec![Some(bytes(3))]));
+}
