@@ -39,5 +39,4 @@ A simulator's trial can lower a row's bounds on records and former folders (`Tri
 its cache's size does, so that needs no second build. Bounds that live elsewhere are not lowered.
 
 It is not in CI yet. With bounds of 2, `calls` passed 100 seeds and `twins` 50. `editing` and `crowded` reported nothing, but did not
-finish on a busy machine. `recording` passed 100, and on a later commit its seed 39 broke one-order: a file changed while its
-conflict was open. Whether that seed fails with the usual bounds too is not known.
+finish on a busy machine. `recording` passed 100. On a later commit its seed 39 failed, as it did with the usual bounds.
