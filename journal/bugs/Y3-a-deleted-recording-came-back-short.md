@@ -6,8 +6,11 @@
 
 **Cause.** The checkpoint opened a conflict with the deletion, and no version is made while a conflict is open.
 
-**Fix.** The deletion gives EBUSY, as a rename does. One can still reach the hub, from `restore --at` or after the recorder has been silent for a minute. From the ninth edition a recording goes on through a conflict whose only sides are deletions.
+**Fix.** The deletion gives EBUSY, as a rename does.
 
-**Test.** `growing::y3_*`, and `a_recording_is_followed_through_renames_by_either_side`.
+**Left.** One can still reach the hub, from `restore --at` or after the recorder has been silent for a minute. We let a recording go on through a conflict whose only sides are deletions, and that passed its test.
+But it broke one-order, which says that no file changes while its conflict is open, in 4 of the simulator's 200 seeds. So it was taken out. Next to try: bring the file back with no conflict, and tell whoever deleted it.
+
+**Test.** `growing::a_recording_is_followed_through_renames_by_either_side`, and `known_bug_y3_*` for what is left.
 
 **Cost.** `rm -r` fails on a folder in which a colleague is recording.

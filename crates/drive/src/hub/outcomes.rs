@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    AttributePatch, Base, Change, ConflictReason, FileId, Hold, Keep, OpId, Outcome, Place,
-    Position, Purpose, Refusal, SaveKind, Spot, Submission, Update, Verdict,
+    AttributePatch, Base, Change, FileId, Hold, Keep, OpId, Outcome, Place, Position, Purpose,
+    Refusal, SaveKind, Spot, Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -154,8 +154,6 @@ impl Drive {
             {
                 match verdict {
                     Verdict::Committed { .. } => self.salvage.note_growth(growth),
-                    // It has brought the file back, and the next checkpoint follows it.
-                    Verdict::Conflict { reason: ConflictReason::EditedAndDeleted, .. } => {}
                     _ => self.stop_recording(growth.run),
                 }
             }

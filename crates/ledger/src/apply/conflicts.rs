@@ -93,12 +93,8 @@ impl<T: TablesMut> Step<'_, T> {
         // A side can be a colleague's save that the operation would have buried.
         let (author, writer) = (&op.caller.author, item.author.user.clone());
         stored.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
-        let is_colleagues_deletion =
-            item.content.is_none() && stored.entry.author.machine != author.machine;
         stored.entry.sides.push(Side::of(item, reason));
-        if !(is_colleagues_deletion && self.rules >= crate::Rules::Ninth) {
-            stored.entry.end_growth();
-        }
+        stored.entry.end_growth();
         // Its writer's last save may be this side.
         if stored.entry.is_open() && stored.entry.author.machine == author.machine {
             stored.entry.set_open(false);

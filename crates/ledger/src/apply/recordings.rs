@@ -43,22 +43,6 @@ impl<T: TablesMut> Step<'_, T> {
             recording(growth, earlier.filter(|_| old.entry.growth().is_some()));
     }
 
-    /// Whether a save carries on a recording whose only conflict is that colleagues have deleted it.
-    /// An edit is the file in such a conflict, and a checkpoint is only the start of that edit.
-    pub(super) fn records_past_deletions(
-        &self,
-        op: &Op,
-        old: &Entry,
-        growth: Option<InRun>,
-    ) -> bool {
-        let runs = old.growth().filter(|it| it.is_growing).zip(growth);
-        self.rules >= crate::Rules::Ninth
-            && !op.is_late
-            && runs.is_some_and(|(was, is)| was.run.recording == is.run.recording)
-            && old.author.machine == op.caller.author.machine
-            && old.sides.iter().all(|it| it.content.is_none())
-    }
-
     fn checkpoint_before(&self, old: &Entry, new: &Version) -> Option<Version> {
         let is_continued = old.author.machine == new.author.machine
             && old.content.size() <= new.content.as_ref()?.size();
