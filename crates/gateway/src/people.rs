@@ -202,15 +202,21 @@ pub(crate) async fn remove(folder: &Folder, name: &Name) -> Result<()> {
     let signed_out = sign_out(&Enrolment::load(&kept)?).await;
     if holds_nothing {
         fs::remove_dir_all(&kept)?;
-    } else {
-        say!("Some of their saves may be unsent: rushes export-queue --data {kept:?} DIR")?;
     }
-    name.delete_account().await?;
+    let unsent = match holds_nothing {
+        true => String::new(),
+        false => {
+            format!("Some of their saves may be unsent: rushes export-queue --data {kept:?} DIR\n")
+        }
+    };
+    name.delete_account().await.with_context(|| format!("{unsent}cannot delete their account"))?;
     let revoke = format!("rushes admin revoke {}", enrolment.member.name);
     signed_out.with_context(|| {
-        format!("{name} is removed, but their console sessions go on; end them with `{revoke}`")
+        format!(
+            "{unsent}{name} is removed, but their console sessions go on; end them with `{revoke}`"
+        )
     })?;
-    say!("Removed {name}. Next: {revoke}")
+    say!("{unsent}Removed {name}. Next: {revoke}")
 }
 
 /// The sessions of a workstation that is revoked have ended already.

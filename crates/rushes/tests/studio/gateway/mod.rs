@@ -153,7 +153,9 @@ fn people_are_added_and_removed_while_it_runs_and_unsent_saves_are_kept() {
     assert_eq!(get(&gateway, "bob", "rushes", "p/f"), "v1");
     studio.stop(&["hub-1"]).unwrap();
     put(&gateway, "bob", "p/f", "unsent").unwrap();
-    let said = gateway.run(&["remove", "bob"], "").unwrap();
+    // Without the hub it removes him, and must not say that he is signed out.
+    let said = format!("{:#}", gateway.run(&["remove", "bob"], "").unwrap_err());
+    assert!(said.contains("bob is removed, but their console sessions go on"), "{said}");
     assert_refused(gateway.ask("bob", "rushes", "ls"), "NT_STATUS_LOGON_FAILURE");
     let (kept, exported) = (said.split('"').nth(1).unwrap(), studio.scratch().join("exported"));
     succeed(rushes(&["export-queue", "--data", kept]).arg(&exported));
