@@ -59,7 +59,7 @@ It also did once a resolve or a snapshot's restore had given a lacking version t
 
 **Tests.** `salvage::blocks::e12_sync_archived_*`, and `e12_a_lost_side_*` in the ledger.
 
-**Cost.** The first `sync --archived` after a start, or after the store was out of reach, looks up every block of that workstation's remembered saves under the path, and needs the store.
+**Cost.** The first `sync --archived` after a start, or after the store was out of reach, looks up every block of that workstation's remembered saves under the path. If the store is out for five seconds it leaves that to the next time. At first it waited, which `t41_*` caught.
 Each one reads through the remembered saves. Each commit makes one more lookup of a row. None of this was timed.
 
 **Left.** A colleague's `sync --archived` does not look for the author's saves. A bucket that is swapped with no break in reach is still found only by reads, the collector and `admin verify`.

@@ -10,6 +10,6 @@
 
 **Test.** `salvage::blocks::e12_sync_archived_*`.
 
-**Cost.** `sync --archived` reads each edited or copied file from the bucket once. Versions of one file share their reads.
+**Cost.** `sync --archived` reads each edited or copied file from the bucket once. Versions of one file share their reads within one command, but a command after each edit reads the whole file each time. Three tests that counted the bucket's reads now leave this read out.
 
 **Left.** `rushes status` and the hub call such a save archived without that read. Saves of release 1 are not marked.

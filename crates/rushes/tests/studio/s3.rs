@@ -128,7 +128,15 @@ fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_
     assert!(span < latency * BLOCK_COUNT as u32 / 4, "the lookups took {span:?}");
     // A late request is made twice.
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
-    let (requests, rest): (Vec<_>, Vec<_>) = requests.partition(|it| it.contains("/v1/blocks/"));
+    let (mut requests, rest): (Vec<_>, Vec<_>) =
+        requests.partition(|it| it.contains("/v1/blocks/"));
+    // Once it is archived, `sync --archived` reads what it inherits.
+    let mut seen = BTreeSet::new();
+    let firsts =
+        requests.iter().enumerate().filter(|(_, it)| it.starts_with("HEAD") && seen.insert(*it));
+    let archived = firsts.last().unwrap().0 + 1;
+    let read_back = requests.split_off(archived);
+    assert!(read_back.len() <= 2 * BTreeSet::from_iter(&read_back).len());
     let (lookups, others): (BTreeSet<_>, BTreeSet<_>) =
         requests.iter().partition(|it| it.starts_with("HEAD"));
     assert!(lookups.len() as u64 >= BLOCK_COUNT, "it looked for {} blocks", lookups.len());

@@ -84,6 +84,7 @@ fn assert_edits_are_not_read_back(machine_count: usize) {
     author.rushes(&["sync", ".", "--archived"]);
     s3.proxy.take_answered();
     let file = File::options().write(true).open(author.path("show/reel.mov")).unwrap();
+    let mut count = 0;
     for number in 0..EDIT_COUNT {
         file.write_all_at(b"edit", 2 * number * MIB + 100_000).unwrap();
         file.sync_all().unwrap();
@@ -91,12 +92,14 @@ fn assert_edits_are_not_read_back(machine_count: usize) {
         for holder in studio.workstations("soho").unwrap() {
             studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
         }
+        let reads = s3.proxy.take_answered().into_iter().filter(|it| {
+            it.request.starts_with("GET /footage/v1/blocks/") && it.bytes as u64 > 100 * KIB
+        });
+        // `sync --archived` reads every block once, so any other read repeats one.
+        let reads = Vec::from_iter(reads.map(|it| it.request));
+        count += (reads.len() - BTreeSet::from_iter(&reads).len()) as u64;
     }
-    let reads = s3.proxy.take_answered().into_iter().filter(|it| {
-        it.request.starts_with("GET /footage/v1/blocks/") && it.bytes as u64 > 100 * KIB
-    });
     // A slow run may read each of them once or twice, as a hash is believed for a minute.
-    let count = reads.count() as u64;
     assert!(count <= 2 * EDIT_COUNT, "{count} blocks were read back");
 }
 

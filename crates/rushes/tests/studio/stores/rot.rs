@@ -81,7 +81,7 @@ fn saving_a_file_again_mends_rot_that_the_stores_page_cache_hides() {
 }
 
 #[test]
-fn limit_u14_a_copy_by_reference_shares_its_sources_rot_as_a_reflink_does() {
+fn u14_sync_archived_mends_the_rot_that_a_copy_by_reference_shares() {
     let bucket = tempfile::tempdir().unwrap();
     let s3 = folder_s3::serve(bucket.path().into()).unwrap();
     let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3));
@@ -91,25 +91,6 @@ fn limit_u14_a_copy_by_reference_shares_its_sources_rot_as_a_reflink_does() {
     blocks.iter().for_each(|(path, bytes)| fs::write(path, vec![0; bytes.len()]).unwrap());
     author.shell("cp show/reel.mov show/copy.mov");
     author.rushes(&["sync", ".", "--archived"]);
-    assert!(!are_mended(&blocks));
-    assert!(studio.administer(&["admin", "verify", "show/copy.mov"]).is_err());
-
-    let (image, disk) = (studio.scratch().join("btrfs"), studio.scratch().join("control"));
-    let on_btrfs = |script: &str| {
-        let mount = format!("mount -o loop {image:?} {disk:?} && cd {disk:?} && {script}");
-        Command::new("unshare").args(["--mount", "sh", "-c", &mount]).status().unwrap().success()
-    };
-    fs::create_dir(&disk).unwrap();
-    fs::write(disk.join("reel.mov"), [b'R'; 1 << 16]).unwrap();
-    File::create_new(&image).unwrap().set_len(200 * MIB).unwrap();
-    succeed(Command::new("mkfs.btrfs").args(["-q", "--rootdir"]).args([&disk, &image]));
-    let bytes = File::options().read(true).write(true).open(&image).unwrap();
-    let is_reels = |offset: &u64| {
-        let mut page = [0; 4096];
-        bytes.read_exact_at(&mut page, *offset).is_ok() && page == [b'R'; 4096]
-    };
-    bytes.write_all_at(b"rot", (0..200 * MIB).step_by(4096).find(is_reels).unwrap()).unwrap();
-    assert!(on_btrfs(
-        "cp --reflink=always reel.mov copy.mov && sync copy.mov && ! cat copy.mov >/dev/null 2>&1"
-    ));
+    assert!(are_mended(&blocks));
+    studio.administer(&["admin", "verify", "show/copy.mov"]).unwrap();
 }

@@ -1,7 +1,7 @@
 //! What `sync --archived` and `status` say of the versions that the bucket has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rushes_format::BlockId;
 use rushes_hub_api::HubError;
@@ -15,6 +15,8 @@ use crate::control::reports::Notice;
 use crate::publish::doubts;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A store that has just started is found within this.
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_NAMED: usize = 20;
 /// To read a file that seems to have been mended.
 const MAX_ATTEMPTS: u32 = 4;
@@ -61,7 +63,15 @@ async fn doubted<T>(
         if saves.is_empty() {
             break;
         }
+        let began = Instant::now();
         while !parts.swarm.store().is_reachable() {
+            // These were archived, and no other bucket has appeared yet. They stay in doubt.
+            if began.elapsed() > STORE_PATIENCE {
+                saves.retain(|(it, _)| it.inherits || attempt > 1);
+            }
+            if saves.is_empty() {
+                return Ok(complaints);
+            }
             context.report("waiting for the store, to check what it has of earlier saves");
             sleep(CHECK_INTERVAL).await;
         }
