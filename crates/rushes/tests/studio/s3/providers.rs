@@ -41,7 +41,9 @@ fn a_bucket_may_refuse_conditional_writes() {
     for status in [501, 400] {
         let s3 = S3::start().unwrap();
         refuse_writes(&s3.proxy, status, |head| head.contains("\nif-none-match:"));
-        assert_a_save_crosses(&Studio::up(&Studio::spec(&PAIR).over_s3(s3.proxy.address)), 1);
+        let mut spec = Studio::spec(&PAIR).over_s3(s3.proxy.address);
+        spec.store_arguments.push("--accept-no-fencing".into());
+        assert_a_save_crosses(&Studio::up(&spec), 1);
     }
 }
 
