@@ -52,10 +52,13 @@ fn a_deletion_does_not_follow_a_colleagues_rename_and_its_author_is_told() {
 #[test]
 fn a_program_that_finds_its_file_moved_away_saves_a_new_one_unless_it_missed_a_version() {
     let (studio, a, b) = Studio::pair();
-    for (project, moved_text) in [("current", "v1"), ("outdated", "bob")] {
+    // No conflict takes a version from another project, so the outdated one moves within its own.
+    for (project, moved_text, away) in
+        [("current", "v1", "unvisited"), ("outdated", "bob", "outdated/unvisited")]
+    {
         share_by_style(&b, &a, project);
         let mut editor = studio.program();
-        let moved = |file: &str| format!("unvisited/{file}");
+        let moved = |file: &str| format!("{away}/{file}");
         for (_, file) in by_style(project) {
             editor.read(a.path(&file)).unwrap();
             if moved_text != "v1" {
