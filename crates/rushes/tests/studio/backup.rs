@@ -8,6 +8,7 @@ mod later_log;
 mod restorable;
 mod returning;
 pub mod roll_call;
+mod true_end;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,5 +1,7 @@
 //! Importing an existing tree.
 
+mod catching_up;
+
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use rushes_lab::studio::s3::{AT_ONCE, S3, Treatment};
+
 use crate::support::*;
 
 fn store(data: &Path, folder: &Path) -> Command {
@@ -65,4 +67,46 @@ fn h143_a_new_studio_refuses_another_studios_bucket() {
     );
     advice(&mut store(&stores, &old.bucket()));
     running.kill().and_then(|()| running.wait()).unwrap();
+}
+
+#[test]
+fn h143_a_bucket_with_blocks_and_no_log_is_no_new_one() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    studio.stop(&["store-1"]).unwrap();
+    let (data, early) = (studio.node("store-1").unwrap().data, studio.scratch().join("early"));
+    let leftover = advice(&mut store(&data, &early));
+    // As a release that kept no log would have left it.
+    fs::create_dir_all(early.join("v1/blocks/ab")).unwrap();
+    fs::write(early.join("v1/blocks/ab").join("ab".repeat(32)), "a block").unwrap();
+    assert_ne!(advice(store(&data, &early).args(&leftover)), leftover);
+}
+
+#[test]
+fn u8_a_new_studio_refuses_a_bucket_that_cannot_fence_a_hub_until_that_is_accepted() {
+    let s3 = S3::start().unwrap();
+    s3.proxy.set_by_headers(|head| {
+        match head.starts_with("PUT") && head.contains("\nif-none-match:") {
+            true => Treatment::refusal(501, "NotImplemented"),
+            false => AT_ONCE,
+        }
+    });
+    let spec = Spec { stores: 0, ..Studio::spec(&[("soho", 1)]) }.over_s3(s3.proxy.address);
+    let (studio, plain) =
+        (Studio::up(&spec), Vec::from_iter(spec.store_arguments.iter().map(String::as_str)));
+    let name = studio.add(Role::Store, None).unwrap().name;
+    let refusal = format!("{:#}", studio.start(&[&name]).unwrap_err());
+    assert!(refusal.contains("--accept-no-fencing"), "{refusal}");
+
+    // Once the studio is on it, a store needs no such word.
+    for (number, arguments) in
+        [[&plain[..], &["--accept-no-fencing"]].concat(), plain].iter().enumerate()
+    {
+        studio.stop(&[&name]).unwrap();
+        studio.set_arguments(&name, arguments).unwrap();
+        studio.start(&[&name]).unwrap();
+        let a = studio.workstation("soho-1");
+        a.wait_for_status("online", true);
+        a.write(format!("film/{number}"), "cut");
+        a.sync();
+    }
 }

@@ -1,0 +1,184 @@
+//! A later import touches only what it brought, and brings each whole or fails.
+
+use std::io::Write;
+
+use super::*;
+
+fn problems(studio: &Studio, summary: &Value) -> String {
+    let paths =
+        summary["problems"].as_array().unwrap().iter().map(|it| it["path"].as_str().unwrap());
+    let mut names = Vec::from_iter(
+        paths.map(|it| Path::new(it).strip_prefix(studio.scratch()).unwrap().to_str().unwrap()),
+    );
+    names.sort_unstable();
+    names.join(" ")
+}
+
+#[test]
+fn y15_a_cleared_drop_folder_loses_nothing_and_a_name_that_comes_again_conflicts() {
+    let (studio, a, b) = imported("echo 1 | tee a.mov first.mhl");
+    make(&studio.scratch(), "mv a.mov first.mhl ..; echo 2 > b.mov");
+    let summary = catch_up(&studio, &a, &[]);
+    assert_eq!(problems(&studio, &summary), "");
+    assert!(summary["not_trashed"].to_string().contains("a.mov"), "{summary}");
+    assert_eq!(contents(&b), "a.mov:1 b.mov:2 first.mhl:1\n");
+
+    make(&studio.scratch(), "echo 33 > a.mov");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "a.mov");
+    b.sync();
+    assert_eq!(story(&b, "p/a.mov"), ["1\n", "side:33\n"]);
+}
+
+#[test]
+fn y15_what_a_colleague_has_put_in_place_of_an_imported_file_is_left_alone() {
+    let (studio, a, b) =
+        imported("mkdir cache.lock cut; : > edit.lock; echo 1 | tee notes cut/f same");
+    b.shell("cd p; mkdir old; mv notes cut same old; rm -r *.lock");
+    b.sync();
+    b.shell("cd p; mkdir cache.lock cut; touch edit.lock; echo 1 | tee notes cut/own same");
+    b.sync();
+    make(&studio.scratch(), "rm -r *.lock; mv notes rejected; mv cut rejected-cut; echo 22 > same");
+    let summary = catch_up(&studio, &a, &["--confirm-deletions"]);
+    assert_eq!(problems(&studio, &summary), "same");
+    b.sync();
+    assert_eq!(
+        b.shell("cd p; ls -d *.lock cut/* notes | xargs"),
+        "cache.lock cut/own edit.lock notes\n"
+    );
+    assert_eq!(b.text("p/same"), "1\n");
+}
+
+#[test]
+fn y15_another_disk_at_the_same_place_is_a_first_import() {
+    let (studio, a, b) = Studio::pair();
+    for title in ["feature", "trailer-b"] {
+        // Inodes of this size have no birth time.
+        make(
+            &studio.scratch(),
+            &format!(
+                "mkdir -p bay ../{title}; echo {title} | tee ../{title}/{{map,{title}}}
+                 mke2fs -q -t ext2 -I 128 -d ../{title} ../{title}.img 2M
+                 mount -o loop ../{title}.img bay; rmdir bay/lost+found"
+            ),
+        );
+        catch_up(&studio, &a, &["--confirm-deletions"]);
+        make(&studio.scratch(), "umount --lazy bay");
+    }
+    b.sync();
+    assert_eq!(b.text("p/bay/feature"), "feature\n");
+    assert_eq!(story(&b, "p/bay/map"), ["feature\n", "side:trailer-b\n"]);
+}
+
+#[test]
+fn y16_two_imports_into_one_folder_have_copies_of_their_own() {
+    let (studio, a, _) = Studio::pair();
+    make(&studio.scratch(), "mkdir one two; echo 1 > one/clip; echo 22 > two/clip");
+    fs::create_dir(a.path("p")).unwrap();
+    a.sync();
+    studio.stop(&["store-1"]).unwrap();
+    let imports = ["one", "two"].map(|disk| {
+        let mut import = rushes(&["import"]);
+        import.arg(studio.scratch().join(disk)).arg(a.path("p")).stdout(Stdio::null());
+        import.spawn().unwrap()
+    });
+    wait_until("each has made a copy", || names_in(a.path("p")).len() == 2);
+    studio.start(&["store-1"]).unwrap();
+    let succeeded = imports.map(|mut it| it.wait().unwrap().success());
+    let clip = a.text("p/clip");
+    assert!(succeeded.iter().zip(["1\n", "22\n"]).all(|(is_in, own)| !is_in || clip == own));
+}
+
+#[test]
+fn y16_a_file_that_is_open_to_write_is_not_replaced_and_nor_is_any_without_an_order() {
+    let (studio, a, b) = imported("echo 1 > log");
+    let mut log = fs::File::options().append(true).open(a.path("p/log")).unwrap();
+    log.write_all(b"drive\n").unwrap();
+    make(&studio.scratch(), "echo source >> log");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "log");
+    log.sync_all().unwrap();
+    drop(log);
+    a.sync();
+    b.sync();
+    assert_eq!(b.text("p/log"), "1\ndrive\n");
+
+    // As after a crash of the mount, which forgets what the rename was to be built on.
+    a.write("p/.rushes-import-1234", "source");
+    assert!(fs::rename(a.path("p/.rushes-import-1234"), a.path("p/log")).is_err());
+    assert_eq!(a.text("p/log"), "1\ndrive\n");
+}
+
+#[test]
+fn y17_renumbered_frames_and_undated_stores_are_brought() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    make(&source, "for n in 1 2; do echo $n > f.$n; touch -d 2020-02-02 f.$n; done");
+    succeed(Command::new("cp").arg("-a").args([source.clone(), a.path("p")]));
+    a.sync();
+    make(&source, "echo 0 > mapped");
+    let script = "import mmap, os, subprocess, sys
+page = mmap.mmap(os.open('mapped', os.O_RDWR), 0)
+page[:1] = b'1'
+subprocess.run([sys.argv[1], 'import', '.', sys.argv[2]], check=True)
+page[:1] = b'2'";
+    let mut python = Command::new("python3");
+    succeed(
+        python
+            .args(["-c", script])
+            .arg(rushes(&[]).get_program())
+            .arg(a.path("p"))
+            .current_dir(&source),
+    );
+    make(&source, "mv f.2 f.3; mv f.1 f.2");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
+    assert_eq!(contents(&b), "f.2:1 f.3:2 mapped:2\n");
+}
+
+#[test]
+fn y18_a_marker_stands_only_beside_one_whole_render() {
+    let (studio, a, b) = imported("echo 1 | tee f.1 f.2 f.3; : > DONE");
+    let is_marked = || {
+        b.sync();
+        b.path("p/DONE").exists()
+    };
+    make(&studio.scratch(), "mv DONE f.3 ..; echo 22 | tee f.1 f.2; chmod 600 f.2; : > DONE");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "DONE f.2");
+    assert!(!is_marked());
+    make(&studio.scratch(), "chmod 644 f.2");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "DONE");
+    assert!(!is_marked());
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
+    assert!(is_marked());
+    assert_eq!(contents(&b), "f.1:22 f.2:22\n");
+}
+
+#[test]
+fn y18_a_packed_branch_and_an_open_database_fail_the_import_until_they_can_come_whole() {
+    let commit =
+        "git -c user.name=ann -c user.email=ann@example.com -C ../work commit -q --allow-empty -m";
+    let push = "git -C ../work push -q $PWD/tools.git main";
+    let logged = |row| {
+        let steps = format!("'pragma wal_checkpoint(truncate)' 'insert into t values({row})'");
+        format!("sqlite3 db '.dbconfig no_ckpt_on_close on' {steps}; rm -f db-shm")
+    };
+    let (studio, a, b) = imported(&format!(
+        "git init -q --template= --bare -b main tools.git; git init -q -b main ../work
+         {commit} first; {push}
+         sqlite3 db 'pragma journal_mode = wal' 'create table t(n)'; {}",
+        logged(1)
+    ));
+    make(
+        &studio.scratch(),
+        &format!("{commit} second; {push}; git -C tools.git pack-refs --all; {}", logged(2)),
+    );
+    for _ in 0..2 {
+        assert_eq!(
+            problems(&studio, &catch_up(&studio, &a, &[])),
+            "db db-wal tools.git/refs/heads/main"
+        );
+    }
+    make(&studio.scratch(), "sqlite3 db 'select * from t'");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
+    b.sync();
+    assert_eq!(b.shell("git -C p/tools.git log -1 --format=%s main"), "second\n");
+    assert_eq!(b.shell("sqlite3 p/db 'select sum(n) from t'"), "3\n");
+}
