@@ -162,6 +162,11 @@ impl Colleagues {
         Some(Self { issue: self.issue, desks: shown.collect(), ..Self::default() })
     }
 
+    /// For a colleague who asks. One that shares no project with this desk learns just that.
+    pub fn told_to(&self, machine: MachineId) -> Self {
+        self.shown_to(machine).unwrap_or_else(|| Self { issue: self.issue, ..Self::default() })
+    }
+
     fn desk_as_shown(
         &self,
         id: MachineId,
@@ -296,7 +301,7 @@ mod tests {
             for (is, left) in [(FILM, Some(Editor)), (unshared, None)] {
                 let eves = office(6, Some(on(&[(is, Editor)]))).shown_to(EVE).unwrap();
                 let mut anns = office(5, Some(was.clone())).shown_to(ANN).unwrap();
-                anns.strike_by(EVE, &eves.shown_to(ANN).unwrap());
+                anns.strike_by(EVE, &eves.told_to(ANN));
                 assert_eq!(eves_access(&anns), [left, None]);
                 assert!(anns.desks.contains_key(&BOB));
             }

@@ -114,7 +114,7 @@ fn answer(
             parts.local.with_drive(|drive, _| drive.handle_greeting(caller));
             Some(Response::Greeting(greeting::own(parts)))
         }
-        Request::List => parts.colleagues.list().shown_to(caller).map(Response::List),
+        Request::List => Some(Response::List(parts.colleagues.list().told_to(caller))),
         Request::Lock(question) => Some(Response::Lock(
             parts.local.with_drive(|drive, now| drive.answer_colleague(now, caller, &question)),
         )),
