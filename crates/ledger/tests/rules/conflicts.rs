@@ -145,8 +145,13 @@ fn create_again(
     may_be_duplicate: bool,
 ) -> Entry {
     let sent = Submission { may_be_duplicate, ..studio.submission(put) };
-    let file = studio.resend(by, &sent).unwrap().file().unwrap();
-    studio.file(file).entry
+    let verdict = studio.resend(by, &sent).unwrap();
+    let entry = studio.file(verdict.file().unwrap()).entry;
+    match verdict {
+        Verdict::Committed { .. } if !entry.is_conflicted() => entry,
+        Verdict::Conflict { .. } if entry.is_conflicted() => entry,
+        other => panic!("{other:?}"),
+    }
 }
 
 #[test]

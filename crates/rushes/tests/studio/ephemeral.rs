@@ -10,7 +10,7 @@ use crate::support::*;
 
 /// A desk, and a node that has joined with an ephemeral token.
 fn desk_and_node() -> (Studio, Workstation, Workstation) {
-    desk_and_node_for("5m")
+    desk_and_node_for("5s")
 }
 
 fn desk_and_node_for(silence: &str) -> (Studio, Workstation, Workstation) {
@@ -44,7 +44,7 @@ fn listed(studio: &Studio, node: &Workstation) -> Option<Value> {
 /// Every kind of request that confirms a change, every style of save, and every mode of SQLite.
 #[test]
 fn y1_w120_no_change_succeeds_while_the_hub_is_paused_and_each_outlives_the_disk() {
-    let (studio, desk, node) = desk_and_node();
+    let (studio, desk, node) = desk_and_node_for("5m");
     let program = |at: &Workstation, word: &str| {
         let mut command = Command::new("python3");
         command.args(["-c", include_str!("support/every_change.py"), word]);
@@ -134,7 +134,7 @@ fn w119_so_does_a_link_where_links_are_copies() {
 
 #[test]
 fn a_silent_node_expires_delivers_when_it_is_back_and_leaves_when_it_stops() {
-    let (studio, desk, node) = desk_and_node_for("5s");
+    let (studio, desk, node) = desk_and_node();
     share(&desk, &node, ["p/log", "p/old"]);
     node.shell("printf new > p/frame");
     studio.go_offline(&node);

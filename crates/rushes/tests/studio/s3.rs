@@ -137,8 +137,11 @@ fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_
     let archived = firsts.last().unwrap().0 + 1;
     let read_back = requests.split_off(archived);
     assert!(read_back.len() <= 2 * BTreeSet::from_iter(&read_back).len());
+    let (reads, late): (BTreeSet<_>, BTreeSet<_>) =
+        read_back.iter().partition(|it| it.starts_with("GET"));
     let (lookups, others): (BTreeSet<_>, BTreeSet<_>) =
-        requests.iter().partition(|it| it.starts_with("HEAD"));
+        requests.iter().chain(late).partition(|it| it.starts_with("HEAD"));
+    assert!(reads.len() <= lookups.len() + 8, "it read {} blocks", reads.len());
     assert!(lookups.len() as u64 >= BLOCK_COUNT, "it looked for {} blocks", lookups.len());
     assert!(others.len() <= 8, "{others:#?}");
     assert!(requests.len() <= 2 * (lookups.len() + others.len()), "{} requests", requests.len());

@@ -141,7 +141,9 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
 fn w124_stores_through_a_mapping_that_a_crash_has_ended_are_kept_and_the_next_gives_sigbus() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/plate"]);
-    let script = "import mmap, sys; f = open('p/plate', 'r+b'); m = mmap.mmap(f.fileno(), 2); \
+    // Linux may drop a page that is not locked, and the store would then give SIGBUS anyway.
+    let script = "import ctypes, mmap; f = open('p/plate', 'r+b'); m = mmap.mmap(f.fileno(), 2); \
+                  assert ctypes.CDLL(None).mlock(ctypes.byref(ctypes.c_char.from_buffer(m)), 2) == 0; \
                   m[:] = b'v2'; print(flush=True); input(); m[:] = b'v3'";
     let mut editor = Command::new("python3");
     editor.args(["-c", script]).current_dir(&a.mount).stdin(Stdio::piped()).stdout(Stdio::piped());

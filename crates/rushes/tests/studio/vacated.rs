@@ -83,6 +83,28 @@ fn a_program_that_finds_its_file_moved_away_saves_a_new_one_unless_it_missed_a_v
 }
 
 #[test]
+fn y4_an_outdated_save_takes_no_version_from_the_project_that_its_file_has_moved_to() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&b, &a, "p");
+    let mut editor = studio.program();
+    let moved = |file: &str| format!("other/{file}");
+    for (_, file) in by_style("p") {
+        editor.read(a.path(&file)).unwrap();
+        b.write(&file, "bob");
+        fs::create_dir_all(b.path(moved(folder_of(&file)))).unwrap();
+        fs::rename(b.path(&file), b.path(moved(&file))).unwrap();
+    }
+    sync(&b, &a);
+    by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    converge(&a, &b);
+    for (_, file) in by_style("p") {
+        assert_eq!(b.text(moved(&file)), "bob");
+        assert_eq!(b.json(&["conflicts", folder_of(&file)]).as_array().unwrap().len(), 1, "{file}");
+        assert_eq!(b.shell(&format!("cat {}/*", folder_of(&file))), "ann", "{file}");
+    }
+}
+
+#[test]
 fn a_held_save_shows_at_its_name_whatever_file_takes_it() {
     let (studio, a, b) = Studio::pair();
     let other = |file: &str| file.replace("f.txt", "other.txt");

@@ -456,7 +456,8 @@ writer.close(); print(ann.size(reader))";
 
 #[test]
 fn u13_a_replacement_in_place_is_answered_only_after_its_commit() {
-    let (gateway, studio, a, b) = Gateway::up_with(&["--wait-for-hub=saves"]);
+    let (gateway, studio, a, b) =
+        Gateway::up_with(&["--wait-for-hub=saves", "--upload-limit=50mbit"]);
     share(&b, &a, ["p/f"]);
     let edited = random_bytes(1, 20 * MIB);
     gateway.save(ANN, &edited, "get p/f fetched; put edited p/f");

@@ -97,7 +97,9 @@ fn assert_edits_are_not_read_back(machine_count: usize) {
         });
         // `sync --archived` reads every block once, so any other read repeats one.
         let reads = Vec::from_iter(reads.map(|it| it.request));
-        count += (reads.len() - BTreeSet::from_iter(&reads).len()) as u64;
+        let blocks = BTreeSet::from_iter(&reads).len();
+        assert!(blocks as u64 >= 2 * EDIT_COUNT, "only {blocks} blocks were read");
+        count += (reads.len() - blocks) as u64;
     }
     // A slow run may read each of them once or twice, as a hash is believed for a minute.
     assert!(count <= 2 * EDIT_COUNT, "{count} blocks were read back");
