@@ -93,6 +93,9 @@ impl Importer {
             self.trash_all(&files, &folders)?;
         } else {
             self.name_gone(survey, &files)?;
+            for path in folders.iter().rev().filter(|it| self.in_drive(it).is_none()) {
+                self.memory().forget(path);
+            }
         }
         self.memory().save()
     }
@@ -103,6 +106,8 @@ impl Importer {
             let Some(brought) = self.memory().brought(path).cloned() else { continue };
             self.memory().edit(path).has_left = true;
             if drive.is_none() {
+                // It has gone on both sides, so the next of its name is new.
+                self.memory().forget(path);
                 continue;
             }
             if drive.is_some_and(|it| it.is_conflicted) {

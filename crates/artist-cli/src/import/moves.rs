@@ -15,19 +15,22 @@ use super::survey::Survey;
 impl Importer {
     /// A move takes the drive's edits and history along. One that fails is left to be a copy and a deletion.
     pub(super) fn follow_moves(&self, survey: &Survey) -> Result<()> {
-        let gone = self.gone(survey).into_iter();
-        let mut gone = HashMap::<_, _>::from_iter(gone.map(|(path, it)| (it.identity.inode, path)));
+        // The rows of deleted files stay, and their inodes are used again.
+        let mut gone = HashMap::<_, Vec<_>>::new();
+        for (path, stamp) in self.gone(survey) {
+            gone.entry(stamp.identity.inode).or_default().push(path);
+        }
         let mut sent = Vec::new();
         for (to, stamp) in &survey.found {
-            let Some(from) = gone.get(&stamp.identity.inode).cloned() else { continue };
-            // One that is not known in the drive is brought afresh, and its old name is left alone.
-            let was =
-                self.memory().brought(&from).filter(|it| it.file.is_some()).map(|it| it.stamp);
-            if !was.is_some_and(|it| self.has_gone(survey, &from, &it))
-                || !is_move(&self.memory(), survey, &from, to)
-            {
-                continue;
-            }
+            let is_origin = |from: &&PathBuf| {
+                // One that is not known in the drive is brought afresh, and its old name is left alone.
+                let was =
+                    self.memory().brought(from).filter(|it| it.file.is_some()).map(|it| it.stamp);
+                was.is_some_and(|it| self.has_gone(survey, from, &it))
+                    && is_move(&self.memory(), survey, from, to)
+            };
+            let from = gone.get(&stamp.identity.inode).and_then(|it| it.iter().find(is_origin));
+            let Some(from) = from.cloned() else { continue };
             let folder = survey.found[to.parent().unwrap_or(to)].identity;
             self.memory().edit(&from).moving_to = Some((to.into(), folder));
             self.memory().save()?;
@@ -38,7 +41,9 @@ impl Importer {
             memory.move_rows(&from, to, folder);
             let under =
                 memory.under(to).filter_map(|(path, it)| Some((it.brought.as_ref()?, path)));
-            gone.extend(under.map(|(it, path)| (it.stamp.identity.inode, path.clone())));
+            for (brought, path) in under {
+                gone.entry(brought.stamp.identity.inode).or_default().push(path.clone());
+            }
             sent.extend(was_there.then_some((from, to)));
         }
         self.memory().save()?;

@@ -93,9 +93,7 @@ impl Importer {
             self.bar.inc(len);
             return Ok(None);
         };
-        if !self.options.overwrite {
-            self.require_whole_database(&file)?;
-        }
+        self.require_whole_database(&file)?;
         if level.is_gone {
             self.make_way_for(path)?;
         }

@@ -112,19 +112,24 @@ impl Importer {
         let journals = |database: &Path| {
             JOURNAL_SUFFIXES.map(|it| path_of(&[database.as_os_str().as_bytes(), it].concat()))
         };
-        if let Some(is_alike) = file.is_journal_of_same_database() {
+        let overwrite = self.options.overwrite;
+        let is_sound = match file.is_journal_of_same_database() {
+            Some(is_alike) => is_alike && !self.memory().is_complete(),
+            None => database_of(&file.destination).is_none() || !is_journal(&file.destination),
+        };
+        ensure!(
+            is_sound || overwrite,
+            "it is the journal of a database that is in the drive already, and would damage that; \
+             close the database there"
+        );
+        let pairs = journals(&file.source).into_iter().zip(journals(&file.destination));
+        for (own, drives) in pairs.filter(|_| !file.way.is_new()) {
             ensure!(
-                is_alike && !self.memory().is_complete(),
-                "it is the journal of a database that is in the drive already, and would damage \
-                 that; close the database there"
-            );
-        } else if !file.way.is_new() {
-            ensure!(
-                !journals(&file.source).iter().any(|it| is_journal(it)),
+                overwrite || !is_journal(&own),
                 "it is a database that is open there; close it"
             );
             ensure!(
-                !journals(&file.destination).iter().any(|it| is_journal(it)),
+                !is_journal(&drives) || (overwrite && own.exists()),
                 "it is a database that has a journal in the drive; close it here, or give \
                  --confirm-deletions if an import brought the journal"
             );

@@ -182,3 +182,31 @@ fn y18_a_packed_branch_and_an_open_database_fail_the_import_until_they_can_come_
     assert_eq!(b.shell("git -C p/tools.git log -1 --format=%s main"), "second\n");
     assert_eq!(b.shell("sqlite3 p/db 'select sum(n) from t'"), "3\n");
 }
+
+#[test]
+fn z80_z84_a_database_is_never_parted_from_the_journal_that_it_came_with() {
+    let (studio, a, b) = imported(
+        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'pragma journal_mode = wal' 'create table t(n)'
+         rm -f db-shm",
+    );
+    let log = b.read("p/db-wal");
+    make(&studio.scratch(), "sqlite3 db 'insert into t values(1)'");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--overwrite"])), "db");
+    make(&studio.scratch(), ": > db-wal");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "db db-wal");
+    b.sync();
+    assert!(b.read("p/db-wal") == log);
+}
+
+#[test]
+fn z81_a_name_that_had_gone_on_both_sides_is_new_when_it_comes_again() {
+    let (studio, a, b) = imported("mkdir in; echo 1 | tee keep in/look; : > in/DONE");
+    b.shell("mv p/in p/day1");
+    b.sync();
+    make(&studio.scratch(), "mv in ../sent");
+    catch_up(&studio, &a, &[]);
+    make(&studio.scratch(), "cp -r ../sent in");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+    b.sync();
+    assert_eq!(names_in(b.path("p/in")), ["DONE", "look"]);
+}
