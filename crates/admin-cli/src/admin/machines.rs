@@ -130,7 +130,9 @@ pub(super) fn only_one_named<'a>(
     kind: &str,
     name: &str,
 ) -> Result<&'a Member> {
-    let is_named = |it: &&Member| is_same_label(name, &it.name) || it.id.to_string() == name;
+    // An id may have been copied from the list below, with its colon.
+    let id = name.trim_end_matches(':');
+    let is_named = |it: &&Member| is_same_label(name, &it.name) || it.id.to_string() == id;
     match Vec::from_iter(members.iter().filter(is_named))[..] {
         [] => bail!("no {kind} is named {name:?}; see `rushes admin machines`"),
         [member] => Ok(member),
