@@ -6,6 +6,7 @@
 
 **Cause.** rsync appended to the colleague's version, so that side had them among its owners. Its second attempt replaced the side.
 
-**Fix.** When a side goes, nobody at another machine is told who owns the version that stays current. This is in the ninth edition of the rules.
+**A fix that failed.** When a side went, nobody at another machine was told who also owned the version that stayed current. The simulator's `calls` scenario then broke never-silent in seeds 11, 19 and 121:
+someone can own the current version and have other work in the side. The fix was undone, since a false notice is better than a missing one. A narrower one must know that the side only added to that version.
 
-**Test.** `conflicts::y21_*` in `ledger`.
+**Test.** `conflicts::known_bug_y21_*` in `ledger`, which is expected to fail.

@@ -242,11 +242,7 @@ impl<T: TablesMut> Step<'_, T> {
         let owners = self.owners_of(old.op, &old.author);
         // A side's author has been told of the conflict, and that one side would be chosen.
         let is_rejected = old.is_side && matches!(change, Change::Resolve { .. });
-        let unharmed = self.owners_of_what_stays(old, arrived);
-        let has_heard = |it: &Person| match it.machine == old.author.machine {
-            true => is_rejected,
-            false => unharmed.iter().any(|owner| owner.is(*it)),
-        };
+        let has_heard = |it: &Person| is_rejected && it.machine == old.author.machine;
         let other_than = |is_same: fn(Person, Person) -> bool| {
             let is_another = |it: &Person| senders(op, proof).any(|sender| !is_same(sender, *it));
             Vec::from_iter(
@@ -280,18 +276,6 @@ impl<T: TablesMut> Step<'_, T> {
                 self.tell_of_loss(op, sent, old, &owners, is_quiet);
             }
         }
-    }
-
-    /// A side that adds to the current version has that one's owners too, and they lose nothing with it.
-    fn owners_of_what_stays(&self, old: &Held, arrived: &[Held]) -> Vec<Person> {
-        if self.rules < Rules::Ninth || !old.is_side {
-            return Vec::new();
-        }
-        let current = self.tables.stored(old.file.id).filter(Stored::is_live).map(|it| it.entry);
-        let stays = |it: &Entry| {
-            it.made_by == old.file.made_by && arrived.iter().all(|new| new.op != it.made_by)
-        };
-        current.filter(stays).map_or(Vec::new(), |it| self.owners_of(it.made_by, &it.author).people)
     }
 
     /// Whether it saves what the file held before `old`. Then no load shows that `old` was seen.
