@@ -279,6 +279,8 @@ fn a42_what_is_written_under_the_new_path_of_a_refused_move_stays_out_of_the_old
     b.rename(&process(), "p/shots", "p/takes").unwrap();
     b.sync();
     a.disconnect();
+    let unanswered = Vec::from_iter(a.diverted.iter().map(|it| it.operation.id));
+    a.drive.handle_unanswered(a.now(), unanswered);
     a.connect();
     a.sync();
     a.close(&editor, &opened);
@@ -329,4 +331,21 @@ fn y4_a_sync_of_the_project_that_a_folder_has_gone_to_does_not_send_its_queued_w
     a.stall_uploads_from = u64::MAX;
     a.sync();
     assert_eq!(hub.history("p/shots/fees"), ["secret"]);
+}
+
+#[test]
+fn z85_a_save_during_a_move_does_not_overtake_it() {
+    let ((hub, mut a, _b), editor) = (studio(), process());
+    let opened = a.open_empty(&editor, "p/shots/frame").unwrap();
+    a.put(&opened, "pixels");
+    a.stall_uploads_from = 10;
+    a.write(&process(), "p/shots/render", "a long upload");
+    let claim = begin(&mut a);
+    a.close(&editor, &opened);
+    a.run();
+    a.stall_uploads_from = u64::MAX;
+    assert_eq!(confirm(&mut a, &claim, true), Ok(()));
+    a.sync();
+    assert_eq!(a.names("closed/shots"), ["cut", "frame", "render"]);
+    assert!(hub.find("closed/shots/frame").is_some());
 }
