@@ -40,7 +40,7 @@ def the_save_comes_after(a: Desk, b: Desk, no_load: str) -> None:
     _fill(b, "b2", "truncate")
     a.editor("open", "f", "update")
     NO_LOADS[no_load](a)
-    if no_load in ("flock", "fcntl", "a-mapping"):
+    if no_load == "a-mapping":
         _fill(a, "a1")
     else:
         a.editor("fill", "f", "a1", expect="ESTALE")

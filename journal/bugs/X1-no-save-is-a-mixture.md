@@ -61,3 +61,5 @@ Over SMB, another program's peek made such a mixture the version.
 **Test.** `mixtures::x1_a_lock_excuses_only_*`, which replaces a case that asserted the old outcome.
 
 **Cost.** A process that wrote or read all of an older version, and patches under a lock without reading, gets ESTALE. Each exclusive lock but SQLite's costs one more report of a read.
+
+The audit's cases of a lock with no read expected the write to go through and conflict. They now expect ESTALE, and then the conflict of a whole save, as its other cases do.

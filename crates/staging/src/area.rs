@@ -29,7 +29,7 @@ pub const MAX_SPOOL_BYTES: u64 = 256 << 20;
 /// snapshot, and [`recover`](Self::recover) each draft that was open; then
 /// [`finish_recovery`](Self::finish_recovery). Nothing is deleted before that last call.
 pub struct Staging {
-    folder: Arc<Folder>,
+    pub(crate) folder: Arc<Folder>,
     found: Mutex<Found>,
 }
 

@@ -47,6 +47,13 @@ impl Spares {
         Ok(())
     }
 
+    #[cfg(test)]
+    pub fn wait_until_synced(&self) {
+        while !self.0.lock().emptied.is_empty() {
+            thread::yield_now();
+        }
+    }
+
     /// Returns whether there is now an empty file at `path`, which was free.
     pub fn move_one_to(&self, path: &Path) -> bool {
         let spare = self.0.lock().ready.pop();

@@ -548,6 +548,7 @@ fn spools_stay_until_their_snapshot_is_released_and_its_readers_are_gone() {
 fn a_reused_spool_holds_nothing_of_its_last_file() {
     let (folder, staging) = started();
     staging.draft(1, &Snapshot::default()).write(0, b"another project's").unwrap();
+    staging.folder.spares.wait_until_synced();
     let draft = staging.draft(2, &Snapshot::default());
     draft.write(2, b"x").unwrap();
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);

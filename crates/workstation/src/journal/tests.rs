@@ -183,7 +183,7 @@ fn a_log_of_version_1_is_taken_over_and_not_taken_for_damaged() {
     let journal = open(folder.path()).unwrap();
     assert_eq!(journal.rows(Table::Pins).unwrap(), [(vec![1], b"v".to_vec())]);
     assert_eq!(journal.set_aside_folder(), None);
-    assert_eq!(journal.disk.read(|database| Ok(database.version()?)).unwrap(), 7);
+    assert_eq!(journal.disk.read(|database| Ok(database.version()?)).unwrap(), 8);
 }
 
 #[test]
