@@ -16,3 +16,9 @@ The first guess at the third, that a folder was sent before its parent, was wron
 **Cost.** Some hundreds of bytes on the workstation's disk for each save of the last month. After a loss, all are read under the drive's lock, which by our reckoning takes seconds for a million.
 
 **Left.** The rename still conflicts if the lost save was made from a colleague's lost version.
+
+## Too many to list
+
+**Found by** the script of H2. Of 100,001 recovered files, all but the last 10,000 were folded into a notice that said nothing of recovery. Release 1 had forgotten them, and said so.
+
+**Fix.** Past that bound, one notice counts them, names the first, and gives the command that finds them all. `u19_a_months_saves_*` checks it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Drive, Notice, Now, Task};
 
 /// Each wording has its own bound, so that a flood of one sort pushes out no other.
-const MAX_NOTICES_ALIKE: usize = 10_000;
+pub(crate) const MAX_NOTICES_ALIKE: usize = 10_000;
 /// Refusals share one, as each has failed a call too. The commonest reason makes the room.
 const MAX_REFUSALS: usize = 100;
 /// Some wordings hold a name or a path, so there is no end to those.

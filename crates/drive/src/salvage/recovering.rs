@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Proof, Purpose, SaveKind, Spot};
 
 use super::remembered::{Deed, Missing, Remembered, Way};
+use crate::notices::MAX_NOTICES_ALIKE;
 use crate::state::queue::{Action, Filling, Marker, Op, Progress, Put};
 use crate::{Drive, Now};
 
@@ -18,6 +19,7 @@ impl Drive {
         let tag = self.new_file_id().as_u128() as u32 >> 8;
         let note = format!("recovered, {}{tag:06x}", user.unwrap_or_default());
         let mut latest = BTreeMap::<Spot, (FileId, OpId)>::new();
+        let mut first = None;
         let mut new_ids = BTreeMap::<OpId, OpId>::new();
         for Remembered { id: lost, way, deed, mut proof, .. } in missing.changes {
             let (Deed::Save { content, attributes, kind }, Some(own)) = (deed, way.0.last()) else {
@@ -46,8 +48,17 @@ impl Drive {
             if is_version && latest.insert(at.spot(), (file, id)).is_none() {
                 let text = "is for the saves of the file beside it that the hub had lost; see \
                             `rushes history`";
+                first.get_or_insert_with(|| path.clone());
                 self.list_notice(now, path, text);
             }
+        }
+        if let Some(first) = first.filter(|_| latest.len() > MAX_NOTICES_ALIKE) {
+            let text = format!(
+                "has {} files for the saves that the hub had lost, from {first} on. They cannot all \
+                 be listed here; `rushes find --name '*({note})*'` names them",
+                latest.len()
+            );
+            self.tell(now, DrivePath::default(), text);
         }
         self.salvage.queued_until = self.queue.next_turn;
     }

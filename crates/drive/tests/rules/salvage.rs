@@ -432,6 +432,7 @@ fn u19_a_months_saves_return_however_many_and_the_loss_of_earlier_ones_is_told()
     let back = BTreeSet::<usize>::from_iter(a.names("p").iter().map(number));
     assert!(back.iter().copied().eq(OLD..SAVES), "{} from {:?}", back.len(), back.first());
     assert!(a.was_told("cannot be named or recovered") && a.status().queued == 0);
+    assert!(a.was_told("has 10600 files for the saves that the hub had lost, from /p/200 "));
 }
 
 #[test]
