@@ -63,3 +63,19 @@ It also did once a resolve or a snapshot's restore had given a lacking version t
 Each one reads through the remembered saves. Each commit makes one more lookup of a row. None of this was timed.
 
 **Left.** A colleague's `sync --archived` does not look for the author's saves. A bucket that is swapped with no break in reach is still found only by reads, the collector and `admin verify`.
+
+## The store notices
+
+A colleague's `sync --archived` still exited 0, and so did `status` everywhere. Only the store can notice for everyone.
+
+The sample that was rejected above was a random one. A copy that is made file by file lacks, in each of the 256 folders, what was stored after that folder was copied. So if it lacks anything, it lacks some folder's *last* block.
+
+**Fix.** A store keeps that block's id for each folder beside its stamp (`store/src/bucket/latest.rs`). It looks those up when it starts, when its bucket has been away, and every ten minutes.
+A miss goes to the hub as an older copy would, so the hub takes stock and authors send their saves again. It needs no `--new-bucket`, as the bucket has every stamp and so the whole log.
+A round of the collector ends the list, so a purge raises no false alarm. The author's own check stays, for a store that was lost with its disk.
+
+**Test.** `salvage::blocks::e12_a_store_notices_*`. `a_verify_that_was_stopped_*` counted those lookups as a verify's, and now counts only reads.
+
+**Cost.** One more small synced file for each stamp, and up to 256 lookups each time.
+
+**Left.** It is not noticed if the store that wrote the blocks is gone, or a round began after the last of them. A colleague's `sync --archived` can come in the moment between the store's start and its report.

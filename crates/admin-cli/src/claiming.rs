@@ -1,7 +1,7 @@
 //! Keeps a store and the hub agreed on the studio's bucket. Stores over different buckets, or
 //! different copies of one, would each hold only some of the studio's blocks.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryFutureExt;
@@ -13,6 +13,8 @@ use tokio::time::sleep;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A bucket can also be written over while it goes on answering.
+const GAPS_INTERVAL: Duration = Duration::from_mins(10);
 
 pub struct Terms {
     /// What `--new-bucket` names, until it has been used. Left in a service file, it must accept
@@ -34,13 +36,28 @@ pub struct Claimant<'a> {
     /// Marked as seen once the hub has one as new.
     own_stamp: watch::Receiver<Option<Stamp>>,
     last_told: Option<Stamp>,
+    trouble: watch::Receiver<Option<String>>,
+    /// When the bucket was last found to have its latest blocks, unless it has been away since.
+    found_whole: Option<Instant>,
 }
 
 impl<'a> Claimant<'a> {
     pub fn new(hub: &'a HubClient, contents: &'a Bucket, terms: Terms) -> Self {
         let (id, bucket) = (contents.id().to_owned(), contents.claim());
         let (is_copy, own_stamp) = (bucket.is_waived(), bucket.own_stamp());
-        Self { hub, bucket, contents, id, terms, is_copy, own_stamp, last_told: None }
+        let (trouble, last_told, found_whole) = (bucket.trouble(), None, None);
+        Self {
+            hub,
+            bucket,
+            contents,
+            id,
+            terms,
+            is_copy,
+            own_stamp,
+            last_told,
+            trouble,
+            found_whole,
+        }
     }
 
     /// Fails unless this is the studio's bucket. Waits for the hub as long as it takes.
@@ -62,6 +79,7 @@ impl<'a> Claimant<'a> {
     pub async fn keep_claiming(mut self) -> Result<()> {
         self.claim().await?;
         let mut rosters = self.hub.roster();
+        rosters.mark_changed();
         loop {
             tokio::select! {
                 Ok(()) = self.own_stamp.changed() => self.own_stamp.mark_changed(),
@@ -70,11 +88,12 @@ impl<'a> Claimant<'a> {
                 () = sleep(CHECK_INTERVAL) => {}
             }
             let record = self.record().await?;
-            let told = match self.agree(&record).await {
-                Ok(()) => self.tell_stamp(&record).await,
-                failed => failed,
+            let told = async {
+                self.agree(&record).await?;
+                self.tell_of_gaps(&record).await?;
+                self.tell_stamp(&record).await
             };
-            if let Err(error) = told {
+            if let Err(error) = told.await {
                 tracing::debug!("the hub lacks the bucket's latest stamp: {error:#}");
                 sleep(RETRY_DELAY).await;
             }
@@ -182,7 +201,33 @@ impl<'a> Claimant<'a> {
             self.bucket.handle_record(stamp, record.epoch);
             return Ok(());
         }
-        self.replace_stamp(record, self.bucket.leave_stamp().await?).await?;
+        self.tell_of_copy(record).await
+    }
+
+    /// A copy that has every stamp has the hub's whole log, so the hub need only take stock.
+    async fn tell_of_gaps(&mut self, record: &BucketRecord) -> Result<()> {
+        let has_been_away = self.trouble.has_changed()?;
+        self.trouble.mark_unchanged();
+        self.found_whole.take_if(|at| has_been_away || at.elapsed() > GAPS_INTERVAL);
+        if self.found_whole.is_some() {
+            return Ok(());
+        }
+        match self.contents.lacks_latest_blocks().await {
+            Ok(true) => {
+                tracing::error!(
+                    "the bucket lacks blocks that were lately stored; checking all of it"
+                );
+                return self.tell_of_copy(record).await;
+            }
+            Ok(false) => self.found_whole = Some(Instant::now()),
+            Err(error) => tracing::debug!("cannot look for the latest blocks: {error:#}"),
+        }
+        Ok(())
+    }
+
+    /// Fails even if it works, as `record` is then outdated.
+    async fn tell_of_copy(&mut self, record: &BucketRecord) -> Result<()> {
+        self.replace_stamp(record, self.bucket.leave_stamp().await?, true).await?;
         self.is_copy = false;
         self.bucket.end_waiver();
         bail!("the hub's record has just changed")
@@ -200,13 +245,18 @@ impl<'a> Claimant<'a> {
                 Some(own) => own,
                 None => self.bucket.leave_stamp().await?,
             };
-            self.replace_stamp(record, newer).await
+            self.replace_stamp(record, newer, false).await
         };
         told.await.inspect_err(|_| self.own_stamp.mark_changed())
     }
 
-    async fn replace_stamp(&mut self, record: &BucketRecord, stamp: Stamp) -> Result<()> {
-        let (id, after, is_copy) = (self.id.clone(), record.stamp, self.is_copy);
+    async fn replace_stamp(
+        &mut self,
+        record: &BucketRecord,
+        stamp: Stamp,
+        is_copy: bool,
+    ) -> Result<()> {
+        let (id, after) = (self.id.clone(), record.stamp);
         let action = Action::StampBucket { id, after, stamp: stamp.to_be_bytes(), is_copy };
         self.hub.manage(action).await?;
         self.last_told = Some(stamp);

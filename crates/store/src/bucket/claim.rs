@@ -19,6 +19,11 @@ impl Claim {
         self.0.stamps.own.watch()
     }
 
+    /// Changes when the bucket goes away or comes back. It may then be another copy.
+    pub fn trouble(&self) -> watch::Receiver<Option<String>> {
+        self.0.health.trouble.subscribe()
+    }
+
     /// Whether the operator has accepted the bucket without a stamp that this store had kept.
     pub fn is_waived(&self) -> bool {
         self.0.stamps.is_waived

@@ -23,6 +23,7 @@ mod flow;
 mod folder;
 mod health;
 mod last_segment;
+mod latest;
 mod log;
 mod objects;
 mod records;
@@ -301,6 +302,7 @@ impl Bucket {
         }
         self.present.insert(id, (Instant::now(), bars.number));
         self.handle_arrival(Arrival::Here(id));
+        self.objects.stamps.latest.note(id, bars.number);
         self.records.has_stored.notify_one();
         Ok(())
     }

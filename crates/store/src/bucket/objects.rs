@@ -278,7 +278,11 @@ impl Objects {
     /// Leaves a new stamp, and keeps it.
     pub async fn stamp(self: &Arc<Self>) -> Result<()> {
         let (stamp, objects) = (self.leave_stamp().await?, self.clone());
-        Ok(spawn_blocking(move || objects.stamps.own.record(objects.id(), stamp)).await??)
+        let keep = move || {
+            let saved = objects.stamps.latest.save();
+            objects.stamps.own.record(objects.id(), stamp).and(saved)
+        };
+        Ok(spawn_blocking(keep).await??)
     }
 
     pub async fn leave_stamp(&self) -> Result<Stamp> {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::last_segment::LastSegment;
+use super::latest::LatestBlocks;
 
 pub type Stamp = u128;
 
@@ -48,6 +49,7 @@ pub struct Stamps {
     /// A sibling's.
     pub seen: Kept,
     pub last_segment: LastSegment,
+    pub latest: LatestBlocks,
     pub of_hub: Mutex<Option<Stamp>>,
     /// The operator has accepted the bucket without `own` or `seen`.
     pub is_waived: bool,
@@ -64,9 +66,11 @@ impl Stamps {
         let Some(StampFile { path, waived }) = file else { return Self::default() };
         let seen = Kept::load(path.with_added_extension("seen"), bucket);
         let last_segment = LastSegment::load(path.with_added_extension("segment"), bucket);
+        let latest = LatestBlocks::load(path.with_added_extension("blocks"), bucket);
         let waiver = path.with_added_extension("waived");
         let (own, is_waived) = (Kept::load(path, bucket), waiver.exists());
-        let mut stamps = Self { own, seen, last_segment, is_waived, waiver, ..Self::default() };
+        let mut stamps =
+            Self { own, seen, last_segment, latest, is_waived, waiver, ..Self::default() };
         let waived = waived.and_then(|name| Stamp::from_str_radix(&name, 16).ok());
         if waived.is_some_and(|stamp| stamps.keeps(stamp))
             && File::create(&stamps.waiver).and_then(|it| it.sync_all()).is_ok()
@@ -81,6 +85,7 @@ impl Stamps {
 
     /// If its file will not go, the next start only tells the hub again.
     pub fn end_waiver(&self) {
+        self.latest.forget();
         let _ = fs::remove_file(&self.waiver);
     }
 

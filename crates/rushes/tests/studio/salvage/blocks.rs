@@ -171,3 +171,23 @@ fn e12_sync_archived_mends_a_bucket_that_was_swapped_and_the_rotten_blocks_that_
     b.sync();
     assert!(b.read("film/copy.mov") == take && b.read(COMP) == [&comp[..], b"marks"].concat());
 }
+
+#[test]
+fn e12_a_store_notices_that_its_bucket_has_every_stamp_and_lacks_the_latest_blocks() {
+    let (studio, a, b) = pair();
+    a.write(COMP, random_bytes(1, 2 * MIB));
+    a.rushes(&["sync", "--archived"]);
+    let kept = studio.node("store-1").unwrap().data.join("bucket-stamp");
+    wait_until("the store has kept a stamp", || kept.exists());
+    studio.stop(&[&a.name, "store-1"]).unwrap();
+    stored_blocks(&studio).for_each(|it| fs::remove_file(it).unwrap());
+    studio.start(&["store-1"]).unwrap();
+    wait_until("the hub has heard", || {
+        studio.administer(&["admin", "audit"]).unwrap().contains("an older copy")
+    });
+    assert!(b.rushes_fails(&["sync", "--archived"]).contains(COMP));
+    studio.start(&[&a.name]).unwrap();
+    a.rushes(&["sync", "--archived"]);
+    b.rushes(&["sync", "--archived"]);
+    studio.administer(&["admin", "verify"]).unwrap();
+}
