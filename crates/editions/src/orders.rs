@@ -75,6 +75,7 @@ impl<T: TablesMut> Step<'_, T> {
             office: caller.office.clone(),
             holders: holders.clone(),
             is_quick: false,
+            is_unread: false,
             committed: self.now(),
         };
         self.tables.put_row(&key, &row);

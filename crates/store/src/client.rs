@@ -327,6 +327,15 @@ impl StoreClient {
         self.walk(root, Rigour::Sound, Some(survey), Duration::ZERO).await
     }
 
+    /// The file's damaged and absent blocks. The store reads those that it has not read lately.
+    pub async fn unsound(
+        &self,
+        root: BlockId,
+        is_urgent: bool,
+    ) -> Result<Vec<BlockId>, StoreError> {
+        self.ask(|| Request::Unsound { root, is_urgent }, Bytes::new(), blocks).await
+    }
+
     async fn walk(
         &self,
         root: BlockId,

@@ -88,6 +88,13 @@ pub enum Request {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         survey: Option<SurveyId>,
     },
+    /// The store reads whatever it has not read lately of a file. Answered by `Blocks`: those that
+    /// are damaged or absent.
+    Unsound {
+        root: BlockId,
+        /// A commit is waiting.
+        is_urgent: bool,
+    },
     /// Answered by `Blocks` when readers are waiting for any, most urgent first.
     Wanted,
     /// Answered by `Blocks`: those of which the store needs a sound copy. The payload is its

@@ -9,6 +9,7 @@
 //! Whatever is seen after a walk was asked for counts for it, so saves of one file share lookups.
 
 mod brought;
+mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
@@ -24,6 +25,7 @@ use tokio::sync::Semaphore;
 use crate::Bucket;
 use crate::protocol::{MAX_IDS, Rigour, SurveyId};
 pub use brought::{Brought, brought};
+pub(crate) use reading::Readings;
 
 /// Every walk has these, so that a huge file's never holds up a small one's.
 const OWN_REQUESTS_AT_ONCE: usize = 8;

@@ -98,7 +98,7 @@ async fn deliver(parts: &Parts) -> Result<()> {
         }
     }
     let roots = Vec::from_iter(parts.archive.committed().into_iter().map(|(root, _)| root));
-    parts.archive.wait_for(&roots).await;
+    parts.archive.wait_for_delivery(&roots).await;
     ensure!(local.peek(|drive| drive.saves_kept_here().is_empty()), "they were refused or damaged");
     Ok(())
 }

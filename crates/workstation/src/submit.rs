@@ -133,6 +133,7 @@ async fn send(
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable_within(local.journal.mark(), patience).await;
     crate::second_look::review(&parts, &mut batch).await;
+    crate::publish::archive::mark_unread(&parts, &mut batch);
     let (sent, is_of_leases) =
         (Instant::now(), batch.iter().all(|it| it.operation.change.is_lease()));
     let note = |answer: &Result<_, _>| {

@@ -37,6 +37,17 @@ impl Drive {
         }
     }
 
+    /// Whether `source` is queued only for renames. It may say no in the middle of a long queue.
+    pub fn only_renames(&self, source: Source) -> bool {
+        /// At each end, which is where the saves that are being published mostly are.
+        const MAX_SEARCHED: usize = 256;
+        let Source::Blocks(file) = source else { return false };
+        let all = || self.queue.ops.values().filter_map(|op| op.put());
+        let ends = all().take(MAX_SEARCHED).chain(all().rev().take(MAX_SEARCHED));
+        let mut saves = ends.filter(|it| it.filling.content == Content::Blocks(file)).peekable();
+        saves.peek().is_some() && saves.all(is_renaming)
+    }
+
     /// The saves that wait for this to be published.
     pub fn operations_of(&self, source: Source) -> Vec<OpId> {
         self.saves_of(source).iter().map(|turn| self.queue.ops[turn].id).collect()
@@ -58,11 +69,6 @@ impl Drive {
 
     fn must_not_wait(&self, turn: Turn) -> bool {
         let op = &self.queue.ops[&turn];
-        // A backup, or a rename over another file, only gives a version another name.
-        let is_renaming = |it: &Put| {
-            matches!(it.filling.content, Content::Blocks(_))
-                && (it.from.is_some() || it.backup_of.is_some())
-        };
         op.recovers.is_some() || op.put().is_some_and(is_renaming) || self.is_superseded(turn)
     }
 
@@ -133,4 +139,10 @@ impl Drive {
         self.tell(now, path, text);
         self.ask_for_cut_off_folders();
     }
+}
+
+/// A backup, or a rename over another file, only gives a version another name.
+fn is_renaming(put: &Put) -> bool {
+    matches!(put.filling.content, Content::Blocks(_))
+        && (put.from.is_some() || put.backup_of.is_some())
 }

@@ -70,17 +70,8 @@ impl Drive {
                 let way =
                     folders.into_iter().zip(path.0).map(|(folder, name)| Place { folder, name });
                 let (way, proof) = (Way(way.collect()), Default::default());
-                let (from, base, inherits) = (None, None, false);
-                self.remember_change(Remembered {
-                    id,
-                    made,
-                    way,
-                    deed,
-                    proof,
-                    from,
-                    base,
-                    inherits,
-                });
+                let (from, base) = (None, None);
+                self.remember_change(Remembered { id, made, way, deed, proof, from, base });
             }
         }
         if !disk.scan(&[AWAITED], &[AWAITED], 1)?.is_empty() {

@@ -54,17 +54,8 @@ impl Drive {
         let Filling { content, attributes, .. } = lost.filling;
         let deed =
             Deed::Save { content, attributes, kind: lost.kind.unwrap_or(SaveKind::Ordinary) };
-        let (from, base, inherits) = (None, None, false);
-        self.salvage.blockless.push(Remembered {
-            id,
-            made,
-            way,
-            deed,
-            proof,
-            from,
-            base,
-            inherits,
-        });
+        let (from, base) = (None, None);
+        self.salvage.blockless.push(Remembered { id, made, way, deed, proof, from, base });
         self.salvage.blockless.make_room(now.wall());
     }
 

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use folders::LostFolders;
 use remembered::Recent;
-use rushes_format::{BlockId, MachineId};
+use rushes_format::MachineId;
 use rushes_ledger::limits::{MAX_FORMER_IDS, MAX_LISTED_IDS};
 use rushes_ledger::{
     Base, Change, DrivePath, FileId, InRun, Notice, NoticeKind, OpId, Place, Position, Query, Time,
@@ -49,8 +49,6 @@ pub(crate) struct Salvage {
     strayed: BTreeSet<(FileId, FileId)>,
     /// Where in `saves` the last checkpoint of each recording is.
     checkpoints: BTreeMap<OpId, u64>,
-    /// The queued contents that take blocks from a stored file, and some that have left the queue.
-    inheriting: BTreeSet<BlockId>,
     /// Since the start.
     losses: u64,
     /// The turn after the last recovered save. Whoever waits for earlier work waits for those too.
@@ -97,7 +95,6 @@ impl Salvage {
             folders: LostFolders::default(),
             strayed: BTreeSet::new(),
             checkpoints: BTreeMap::new(),
-            inheriting: BTreeSet::new(),
             losses: 0,
             queued_until: 0,
             is_forgotten: false,

@@ -39,9 +39,6 @@ pub(crate) struct Remembered {
     /// The version that a save was made from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<Base>,
-    /// A save has blocks that were in the bucket before, and that the store has not read since.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub inherits: bool,
 }
 
 /// A place and those of the folders above it, from the top down.
@@ -174,13 +171,6 @@ impl<const ROWS: u8, const SPAN: u8> Recent<ROWS, SPAN> {
         self.rows.page(first.checked_sub(1).map(|it| ((), it)).as_ref(), PAGE_ROWS)
     }
 
-    pub(super) fn edit(&mut self, number: u64, edit: impl FnOnce(&mut Remembered)) {
-        if let Some(mut change) = self.rows.get(&((), number)) {
-            edit(&mut change);
-            self.rows.insert(((), number), change);
-        }
-    }
-
     pub fn forget_all(&mut self) {
         self.forget_oldest(self.all().count());
     }
@@ -255,8 +245,7 @@ impl Drive {
         let base = base.filter(|it| {
             *it != Base::Nothing && matches!(verdict, Some(Verdict::Committed { .. }))
         });
-        let inherits = sealed.is_some_and(|it| self.salvage.inheriting.contains(&it.root));
-        Some(Remembered { id, made, way: Way(way), deed, proof, from, base, inherits })
+        Some(Remembered { id, made, way: Way(way), deed, proof, from, base })
     }
 
     /// `None` if nobody would miss it.

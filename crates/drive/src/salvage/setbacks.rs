@@ -1,7 +1,5 @@
 //! Which saves to look for in the bucket, after it may have gone back.
 
-use std::collections::BTreeSet;
-
 use rushes_format::{BlockId, MachineId};
 use rushes_ledger::{DrivePath, OpId, Place};
 
@@ -12,39 +10,22 @@ use crate::{Content, Drive, Now};
 pub(super) const UNCHECKED: u64 = u64::MAX;
 
 impl Drive {
-    /// A queued content has been sealed, and takes some blocks from a stored file.
-    pub fn note_inheritance(&mut self, root: BlockId) {
-        const SLACK: usize = 1024;
-        if self.salvage.inheriting.len() > 2 * self.queue.ops.len() + SLACK {
-            let sealed =
-                self.queue.ops.values().filter_map(|op| self.queue.uploads.sealed(op.content()?));
-            let queued = BTreeSet::from_iter(sealed.map(|it| it.root));
-            self.salvage.inheriting.retain(|it| queued.contains(it));
-        }
-        self.salvage.inheriting.insert(root);
-    }
-
-    /// The store has read every block of the remembered save with this number.
-    pub fn handle_read_back(&mut self, number: u64) {
-        self.salvage.saves.edit(number, |it| it.inherits = false);
-    }
-
     /// Every save that is queued or decided has, or will have, a lower number.
     pub fn saves_so_far(&self) -> u64 {
         self.salvage.saves.next_number() + self.queue.ops.len() as u64
     }
 
     /// Visits the next few remembered saves that have blocks, from the number `first`, and returns where
-    /// to go on. Each comes with its number, and whether the store has yet to read what it inherits.
+    /// to go on. Each comes with its number.
     pub fn visit_stored_saves(
         &self,
         first: u64,
-        mut visit: impl FnMut(u64, (OpId, BlockId), bool, &[Place]),
+        mut visit: impl FnMut(u64, (OpId, BlockId), &[Place]),
     ) -> Option<u64> {
         let page = self.salvage.saves.page(first);
-        for (((), number), Remembered { id, way, deed, inherits, .. }) in &page {
+        for (((), number), Remembered { id, way, deed, .. }) in &page {
             if let Deed::Save { content: Content::Blocks(file), .. } = deed {
-                visit(*number, (*id, file.root), *inherits, &way.0);
+                visit(*number, (*id, file.root), &way.0);
             }
         }
         page.last().map(|(((), number), _)| number + 1)

@@ -160,6 +160,7 @@ pub fn requests() -> Vec<Request> {
         may_be_duplicate: true,
         abandoned: vec![op(3)],
         replaces_folder: None,
+        is_unread: true,
         carries_lock: false,
         reclaims_lock: false,
         locks_name: None,

@@ -21,15 +21,17 @@ const WALKS_AT_ONCE: usize = 4;
 
 impl Service {
     pub(super) async fn notice_archived(&self, identity: &Identity) {
-        tokio::join!(self.check_unarchived(identity), self.take_stock(identity));
+        // Reading can take hours, and must not hold up the versions that need none.
+        let [found, read] = [false, true].map(|it| self.check_unarchived(identity, it));
+        tokio::join!(found, read, self.take_stock(identity));
     }
 
-    async fn check_unarchived(&self, identity: &Identity) {
+    async fn check_unarchived(&self, identity: &Identity, are_unread: bool) {
         let mut from = Cursor::default();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             if self.replica.is_leader() {
-                match self.check_page(identity, from.clone()).await {
+                match self.check_page(identity, from.clone(), are_unread).await {
                     Ok(next) => from = next.unwrap_or_default(),
                     Err(error) => tracing::debug!(%error, "cannot check what has been archived"),
                 }
@@ -42,12 +44,18 @@ impl Service {
         StoreClient::start(identity.clone(), watch::channel(roster.store_addresses()).1)
     }
 
-    async fn check_page(&self, identity: &Identity, from: Cursor) -> Result<Option<Cursor>> {
+    async fn check_page(
+        &self,
+        identity: &Identity,
+        from: Cursor,
+        are_unread: bool,
+    ) -> Result<Option<Cursor>> {
         let (asker, query) = (identity.id().into(), Query::Unarchived { from });
         let view = self.replica.view()?;
         let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await??;
         drop(view);
         let Answer::Unarchived(mut page) = answer else { unreachable!("answered with {answer:?}") };
+        page.items.retain(|it| it.is_unread == are_unread);
         // Its author goes first. A file's other versions then add little.
         let now = Time(UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let is_due = |it: &&Unarchived| now.since(it.committed) > 2 * archiving_delay(it.size);
@@ -61,8 +69,12 @@ impl Service {
         let (store, survey) = (&self.store_client(identity), rand::random());
         let walks = stream::iter(page.items).map(|version| async move {
             Ok::<_, StoreError>(match store.receipt_in(survey, version.root).await? {
-                Walked::Whole(receipt) => Some((version.root, receipt)),
-                Walked::Missing(_) => None,
+                Walked::Whole(receipt)
+                    if !are_unread || store.unsound(version.root, false).await == Ok(vec![]) =>
+                {
+                    Some((version.root, receipt))
+                }
+                Walked::Whole(_) | Walked::Missing(_) => None,
             })
         });
         let walked: Vec<_> = walks.buffer_unordered(WALKS_AT_ONCE).try_collect().await?;

@@ -99,13 +99,17 @@ impl<T: TablesMut> Step<'_, T> {
         file: FileId,
         content: FileRef,
         receipt: &Receipt,
+        is_unread: bool,
     ) {
+        let key = keys::unarchived(content.root);
+        // A receipt says only that blocks are there, whichever save of this content it is for.
+        let is_unread =
+            is_unread || self.tables.row::<Unarchived>(&key).is_some_and(|it| it.is_unread);
         let holders = match receipt {
-            Receipt::Store { .. } => return self.mark_archived(content.root),
-            Receipt::Quick { .. } => Vec::new(),
+            Receipt::Store { .. } if !is_unread => return self.mark_archived(content.root),
+            Receipt::Store { .. } | Receipt::Quick { .. } => Vec::new(),
             Receipt::Office { holders, .. } => holders.clone(),
         };
-        let key = keys::unarchived(content.root);
         self.head.totals.unarchived += u64::from(self.tables.get(&key).is_none());
         let row = Unarchived {
             root: content.root,
@@ -114,7 +118,8 @@ impl<T: TablesMut> Step<'_, T> {
             author: caller.author.clone(),
             office: caller.office.clone(),
             holders,
-            is_quick: receipt.base().is_some(),
+            is_quick: receipt.base().is_some() || is_unread,
+            is_unread,
             committed: self.now(),
         };
         self.tables.put_row(&key, &row);

@@ -183,6 +183,9 @@ pub struct Unarchived {
     /// Its receipt passed over what it inherits.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_quick: bool,
+    /// The store must read what it inherits, too. Rows are encoded by position, so this needs `is_quick`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unread: bool,
 }
 
 /// Something that one person must be told.

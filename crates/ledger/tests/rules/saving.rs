@@ -141,3 +141,23 @@ fn input_past_the_limits_is_refused() {
     let damaged = Query::Tree { under: FileId::ROOT, from: Cursor(ByteBuf::from([1, 2, 3])) };
     assert!(matches!(studio.ask(A, damaged), Err(Refusal::Invalid(_))));
 }
+
+#[test]
+fn u14_no_receipt_archives_a_save_whose_inherited_blocks_are_unread() {
+    let (mut studio, v1) = with_file();
+    let (edit, copy) = (save_of(&v1, 2), studio.creation(studio.project, "copy", 2));
+    let roots = vec![edit.content.blocks().unwrap().root];
+    for (put, is_unread) in [(edit, true), (copy, false)] {
+        let sent = Submission { is_unread, ..studio.submission(put) };
+        studio.resend(A, &sent).unwrap();
+        let asked = Query::Unarchived { from: Default::default() };
+        let Ok(Answer::Unarchived(page)) = query(&studio.tables, &B.into(), &asked) else {
+            panic!()
+        };
+        assert!(matches!(&page.items[..], [it] if it.is_unread && it.holders.is_empty()));
+    }
+    let epoch = bucket_record(&studio.tables).epoch;
+    studio.run(Command::Archived { roots: roots.clone(), epoch });
+    let left = query(&studio.tables, &B.into(), &Query::UnarchivedAmong(roots));
+    assert_eq!(left, Ok(Answer::Roots(Vec::new())));
+}

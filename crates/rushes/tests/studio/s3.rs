@@ -103,6 +103,9 @@ fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_
     }
     drop(file);
     author.rushes(&["sync", ".", "--archived"]);
+    // The first edit of the day has what it inherits read.
+    open().write_all_at(b"x", 10).unwrap();
+    author.rushes(&["sync", ".", "--archived"]);
 
     // A new hub owes two backups, which would otherwise fall among the requests that are counted.
     for _ in 0..2 {
@@ -128,20 +131,9 @@ fn one_changed_byte_of_a_huge_file_commits_on_a_few_lookups_and_archives_on_all_
     assert!(span < latency * BLOCK_COUNT as u32 / 4, "the lookups took {span:?}");
     // A late request is made twice.
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
-    let (mut requests, rest): (Vec<_>, Vec<_>) =
-        requests.partition(|it| it.contains("/v1/blocks/"));
-    // Once it is archived, `sync --archived` reads what it inherits.
-    let mut seen = BTreeSet::new();
-    let firsts =
-        requests.iter().enumerate().filter(|(_, it)| it.starts_with("HEAD") && seen.insert(*it));
-    let archived = firsts.last().unwrap().0 + 1;
-    let read_back = requests.split_off(archived);
-    assert!(read_back.len() <= 2 * BTreeSet::from_iter(&read_back).len());
-    let (reads, late): (BTreeSet<_>, BTreeSet<_>) =
-        read_back.iter().partition(|it| it.starts_with("GET"));
+    let (requests, rest): (Vec<_>, Vec<_>) = requests.partition(|it| it.contains("/v1/blocks/"));
     let (lookups, others): (BTreeSet<_>, BTreeSet<_>) =
-        requests.iter().chain(late).partition(|it| it.starts_with("HEAD"));
-    assert!(reads.len() <= lookups.len() + 8, "it read {} blocks", reads.len());
+        requests.iter().partition(|it| it.starts_with("HEAD"));
     assert!(lookups.len() as u64 >= BLOCK_COUNT, "it looked for {} blocks", lookups.len());
     assert!(others.len() <= 8, "{others:#?}");
     assert!(requests.len() <= 2 * (lookups.len() + others.len()), "{} requests", requests.len());

@@ -1,6 +1,7 @@
 //! `rushes sync`, and the waits that other commands share with it.
 
 pub(super) mod lacking;
+mod unread;
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -74,6 +75,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
         wait_for_archive(context).await;
         ensure!(named().await? == before, "it has just been renamed or replaced; sync it again");
         lost.extend(lacking::complaints(context).await?);
+        lost.extend(unread::complaints(context).await?);
     }
     let emptied =
         emptied.iter().filter(|path| context.is_within(path, &context.path)).map(|path| {

@@ -2,8 +2,7 @@
 //!
 //! A bucket can be swapped for a copy whenever its store is out of reach, and a copy that was made
 //! file by file can have the latest stamp without the latest blocks. So the saves from before such a
-//! break are looked for once more. And a block that a save inherits may have rotted before the save
-//! was made, which only reading it shows. Their author may well have the last sound copies of both.
+//! break are looked for once more. The store that wrote them notices that too, but it may be gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +22,6 @@ pub(crate) struct StoredSave {
     number: u64,
     op: OpId,
     pub root: BlockId,
-    pub inherits: bool,
 }
 
 #[derive(Default)]
@@ -57,21 +55,18 @@ pub(crate) async fn doubted(
     parts: &Parts,
     wanted: impl Fn(&DrivePath) -> bool,
 ) -> Result<Vec<(StoredSave, FileId)>, HubError> {
-    let is_doubted = |number, inherits| {
+    let is_doubted = |number| {
         let since = parts.publisher.doubts.0.lock();
-        inherits || number < since.first_undoubted && !since.found_again.contains(&number)
+        number < since.first_undoubted && !since.found_again.contains(&number)
     };
     let archiving = BTreeSet::from_iter(parts.archive.committed().into_iter().map(|it| it.0));
     let (mut saves, mut next) = (Vec::new(), Some(0));
     while let Some(first) = next {
         let mut page = Vec::new();
         next = parts.local.peek(|drive| {
-            drive.visit_stored_saves(first, |number, (op, root), inherits, way| {
-                if is_doubted(number, inherits) && !archiving.contains(&root) {
-                    page.push((
-                        StoredSave { number, op, root, inherits },
-                        drive.paths_of_save(way),
-                    ));
+            drive.visit_stored_saves(first, |number, (op, root), way| {
+                if is_doubted(number) && !archiving.contains(&root) {
+                    page.push((StoredSave { number, op, root }, drive.paths_of_save(way)));
                 }
             })
         });
@@ -96,15 +91,8 @@ pub(crate) async fn look_for(
     let (store, survey, doubts) = (parts.swarm.store(), rand::random(), &parts.publisher.doubts.0);
     let breaks = doubts.lock().breaks;
     let look = |(save, file): (StoredSave, FileId)| async move {
-        let walked = match save.inherits {
-            true => store.verify(survey, save.root).await,
-            false => store.receipt_in(survey, save.root).await,
-        };
-        if !matches!(walked, Ok(Walked::Whole(_))) {
+        if !matches!(store.receipt_in(survey, save.root).await, Ok(Walked::Whole(_))) {
             return Some((save, file));
-        }
-        if save.inherits {
-            parts.local.with_drive(|drive, _| drive.handle_read_back(save.number));
         }
         let mut since = doubts.lock();
         if since.breaks == breaks {

@@ -61,6 +61,13 @@ const FAULT_PATIENCE: Duration = Duration::from_secs(15);
 /// cut off, or switched off overnight. It may also have been destroyed.
 const UNARCHIVED_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
+struct Published {
+    file: FileRef,
+    receipt: Receipt,
+    /// It inherits blocks, and the store has yet to say that it has read them lately.
+    is_unread: bool,
+}
+
 /// Why a save cannot be published.
 enum Failure {
     Damaged(io::Error),
@@ -215,8 +222,8 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
     let owner = parts.clone();
     let work = async move {
         let published = publish(&owner, source, size).await;
-        if let Ok((file, receipt)) = &published {
-            archive::note_published(&owner, source, *file, receipt);
+        if let Ok(published @ Published { file, receipt, .. }) = &published {
+            archive::note_published(&owner, source, published);
             if let (Source::Snapshot(id), Receipt::Store { .. }) = (source, receipt) {
                 owner.local.staged.note_stored(id, *file);
             }
@@ -226,7 +233,7 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
         if this_task.is_some() {
             let is_damaged = matches!(published, Err(Failure::Damaged(_)));
             owner.local.with_drive(|drive, now| match published {
-                Ok((file, receipt)) => drive.handle_published(now, source, file, receipt),
+                Ok(it) => drive.handle_published(now, source, it.file, it.receipt),
                 Err(Failure::Damaged(why)) => drive.handle_damaged(now, source, &why.to_string()),
                 Err(Failure::LostBlocks) => {
                     drive.handle_lost_blocks(now, source);
@@ -248,7 +255,7 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 
 /// Tries until it succeeds, or finds that the disk has damaged the save, or that it needs lost blocks
 /// and holds later changes up.
-async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, Receipt), Failure> {
+async fn publish(parts: &Parts, source: Source, size: u64) -> Result<Published, Failure> {
     let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
     let (mut delay, mut faulty_since) = (FIRST_RETRY_DELAY, None);
     let began = Instant::now();
@@ -297,7 +304,7 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
 
 /// A reconnection voids every receipt, though the bucket nearly always still has the blocks. Asking
 /// costs it one lookup, where a whole studio would otherwise send its small saves again.
-async fn renew_receipt(parts: &Parts, source: Source) -> Option<(FileRef, Receipt)> {
+async fn renew_receipt(parts: &Parts, source: Source) -> Option<Published> {
     let Source::Snapshot(id) = source else { return None };
     let file = parts.local.staged.take_stored(id)?;
     // A pin needs copies of the blocks here, which sealing makes.
@@ -311,7 +318,8 @@ async fn renew_receipt(parts: &Parts, source: Source) -> Option<(FileRef, Receip
         _ => store.receipt(file.root).await,
     };
     match walked {
-        Ok(Walked::Whole(receipt)) => Some((file, receipt)),
+        // If it was unread, the archive still says so.
+        Ok(Walked::Whole(receipt)) => Some(Published { file, receipt, is_unread: false }),
         Ok(Walked::Missing(_)) | Err(_) => None,
     }
 }
@@ -370,7 +378,7 @@ async fn attempt(
     source: Source,
     size: u64,
     waiting: &Waiting<'_>,
-) -> io::Result<(FileRef, Receipt)> {
+) -> io::Result<Published> {
     let staged = &parts.local.staged;
     let shared = match source {
         Source::Snapshot(id) => staged.publication_of(id),
@@ -393,7 +401,7 @@ async fn attempt(
         Source::Blocks(_) => Vec::new(),
     };
     // Boxed, so that a save which is still waiting for its lane takes little memory.
-    Box::pin(seal(parts, &snapshot, &earlier_roots, publication, (lane, shared)))
+    Box::pin(seal(parts, (source, &snapshot), &earlier_roots, publication, (lane, shared)))
         .await
         .inspect_err(|_| snapshot.forget_sealed())
 }
@@ -423,17 +431,16 @@ fn main_source(snapshot: &Snapshot) -> Option<(FileRef, u64)> {
 
 async fn seal(
     parts: &Parts,
-    snapshot: &Snapshot,
+    (source, snapshot): (Source, &Snapshot),
     earlier_roots: &[BlockId],
     publication: Publication,
     (mut lane, mut sealing): (SemaphorePermit<'_>, MutexGuard<'_, Sending>),
-) -> io::Result<(FileRef, Receipt)> {
+) -> io::Result<Published> {
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm, rushes_wire::Due::Save));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
-    if snapshot.stored_files().iter().any(|it| !publisher.freed.contains(it.root)) {
-        parts.local.with_drive(|drive, _| drive.note_inheritance(file.root));
-    }
+    let inherits = snapshot.stored_files().iter().any(|it| !publisher.freed.contains(it.root))
+        && !parts.local.peek(|drive| drive.only_renames(source));
     let last_save = sealing.note_sealed(snapshot.revision(), file);
     let base = parts.archive.base_of(file.root);
     let base = base.unwrap_or_else(|| base_for_receipt(parts, snapshot, last_save));
@@ -444,14 +451,18 @@ async fn seal(
         publication.secure_own_copies().await;
     }
     drop(lane.split(lane.num_permits() - 1));
-    let mut finishing = std::pin::pin!(publication.finish(file.root, base));
+    let is_unread = async {
+        inherits && (base.is_some() || !archive::reading::is_promptly_read(parts, file).await)
+    };
+    let finishing = futures::future::join(publication.finish(file.root, base), is_unread);
+    let mut finishing = std::pin::pin!(finishing);
     let prompt = timeout(USUAL_RECEIPT_TIME, &mut finishing).await;
     drop((lane, sealing));
-    let receipt = match prompt {
-        Ok(receipt) => receipt,
+    let (receipt, is_unread) = match prompt {
+        Ok(finished) => finished,
         Err(_) => finishing.await,
     };
-    Ok((file, receipt.map_err(io::Error::other)?))
+    Ok(Published { file, receipt: receipt.map_err(io::Error::other)?, is_unread })
 }
 
 #[cfg(test)]

@@ -84,7 +84,7 @@ fn assert_edits_are_not_read_back(machine_count: usize) {
     author.rushes(&["sync", ".", "--archived"]);
     s3.proxy.take_answered();
     let file = File::options().write(true).open(author.path("show/reel.mov")).unwrap();
-    let mut count = 0;
+    let mut reads = Vec::new();
     for number in 0..EDIT_COUNT {
         file.write_all_at(b"edit", 2 * number * MIB + 100_000).unwrap();
         file.sync_all().unwrap();
@@ -92,15 +92,14 @@ fn assert_edits_are_not_read_back(machine_count: usize) {
         for holder in studio.workstations("soho").unwrap() {
             studio.workstation(&holder.name).wait_for_status("protected_bytes", 0);
         }
-        let reads = s3.proxy.take_answered().into_iter().filter(|it| {
+        reads.extend(s3.proxy.take_answered().into_iter().filter(|it| {
             it.request.starts_with("GET /footage/v1/blocks/") && it.bytes as u64 > 100 * KIB
-        });
-        // `sync --archived` reads every block once, so any other read repeats one.
-        let reads = Vec::from_iter(reads.map(|it| it.request));
-        let blocks = BTreeSet::from_iter(&reads).len();
-        assert!(blocks as u64 >= 2 * EDIT_COUNT, "only {blocks} blocks were read");
-        count += (reads.len() - blocks) as u64;
+        }));
     }
+    // Archiving reads every block once, so any other read repeats one.
+    let blocks = BTreeSet::from_iter(reads.iter().map(|it| &it.request)).len();
+    assert!(blocks as u64 >= 3 * EDIT_COUNT, "only {blocks} blocks were read");
+    let count = (reads.len() - blocks) as u64;
     // A slow run may read each of them once or twice, as a hash is believed for a minute.
     assert!(count <= 2 * EDIT_COUNT, "{count} blocks were read back");
 }
@@ -232,6 +231,10 @@ fn a_verify_that_was_stopped_goes_on_from_there() {
     studio.crash_and_restart("store-1");
     blocks_asked_for();
     assert!(succeed(&mut verify(&["--resume"])).contains("2 versions"));
-    assert_eq!(blocks_asked_for(), deleted);
+    // A store that starts looks up its latest blocks, and reads none.
+    let requests = s3.proxy.take_answered().into_iter().map(|it| it.request);
+    let read =
+        requests.filter_map(|it| Some(it.strip_prefix("GET /footage/v1/blocks/")?.to_owned()));
+    assert_eq!(BTreeSet::from_iter(read), deleted);
     assert!(fail(&mut verify(&["--resume"])).contains("without --resume"));
 }

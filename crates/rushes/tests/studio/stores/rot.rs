@@ -94,3 +94,42 @@ fn u14_sync_archived_mends_the_rot_that_a_copy_by_reference_shares() {
     assert!(are_mended(&blocks));
     studio.administer(&["admin", "verify", "show/copy.mov"]).unwrap();
 }
+
+#[test]
+fn u14_nobody_calls_a_copy_or_an_edit_archived_until_what_it_inherits_is_sound() {
+    let (studio, a, b) = Studio::pair();
+    archive(&a, "show/log", &random_bytes(2, 40 * MIB));
+    let blocks = large_blocks(&studio.node("store-1").unwrap().bucket());
+    studio.stop(&[&a.name]).unwrap();
+    fs::remove_dir_all(studio.node(&a.name).unwrap().data.join("cache")).unwrap();
+    studio.start(&[&a.name]).unwrap();
+    // Only what the append leaves alone rots, and no lookup shows it.
+    a.shell("head -c 1 show/log; tail -c 1 show/log");
+    let cached = rushes_lab::bench::disks::copies(&studio.node(&a.name).unwrap());
+    let is_cached = |path: &Path| cached.iter().any(|it| path.ends_with(&it.id));
+    for (path, _) in blocks.iter().filter(|it| !is_cached(&it.0)) {
+        let file = File::options().write(true).open(path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(b"rotten", 5000).and_then(|()| file.set_modified(modified)).unwrap();
+    }
+    a.shell("cp show/log show/copy; printf more >> show/log");
+    a.sync();
+    assert_eq!(a.status()["unarchived"], 2);
+    std::thread::scope(|scope| {
+        for (desk, path) in
+            [&a, &b].into_iter().flat_map(|it| [(it, "show/copy"), (it, "show/log")])
+        {
+            scope.spawn(move || {
+                let said = desk.rushes_fails(&["sync", path, "--archived"]);
+                assert!(said.contains(&format!("{path} has blocks that")), "{said}");
+            });
+        }
+    });
+    assert_eq!(a.status()["unarchived"], 2);
+
+    blocks.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    // It would believe for a minute that they are lacking.
+    studio.crash_and_restart("store-1");
+    b.rushes(&["sync", ".", "--archived"]);
+    a.wait_for_status("unarchived", 0);
+}

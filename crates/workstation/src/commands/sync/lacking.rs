@@ -14,12 +14,12 @@ use crate::commands::Context;
 use crate::control::reports::Notice;
 use crate::publish::doubts;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A store that has just started is found within this.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_NAMED: usize = 20;
-/// To read a file that seems to have been mended.
-const MAX_ATTEMPTS: u32 = 4;
+pub(super) const UNMENDED: &str = "has blocks that the bucket has lost or damaged, and no office has \
+    sent them yet; switch on any machine that may have it, or save it again";
 
 /// Waits for what the bucket has lost to be sent again, and complains of each file that is not.
 pub(super) async fn complaints(context: &Context<'_>) -> Result<BTreeSet<String>, HubError> {
@@ -50,7 +50,7 @@ pub(super) async fn complaints(context: &Context<'_>) -> Result<BTreeSet<String>
 }
 
 /// Has the store look again for this machine's doubted saves, other than those just `sought`, and
-/// has the offices mend them. A file is read again once it is mended, as only so many faults are named.
+/// has the offices mend them.
 async fn doubted<T>(
     context: &Context<'_>,
     sought: &BTreeMap<BlockId, T>,
@@ -58,7 +58,7 @@ async fn doubted<T>(
     let (parts, mut complaints) = (context.parts, Vec::new());
     let is_within = |path: &DrivePath| context.is_within(path, &context.path);
     let mut saves = patiently(context, || doubts::doubted(parts, is_within)).await?;
-    saves.retain(|(it, _)| it.inherits || !sought.contains_key(&it.root));
+    saves.retain(|(it, _)| !sought.contains_key(&it.root));
     for attempt in 1.. {
         if saves.is_empty() {
             break;
@@ -66,16 +66,13 @@ async fn doubted<T>(
         let began = Instant::now();
         while !parts.swarm.store().is_reachable() {
             // These were archived, and no other bucket has appeared yet. They stay in doubt.
-            if began.elapsed() > STORE_PATIENCE {
-                saves.retain(|(it, _)| it.inherits || attempt > 1);
-            }
-            if saves.is_empty() {
+            if began.elapsed() > STORE_PATIENCE && attempt == 1 {
                 return Ok(complaints);
             }
             context.report("waiting for the store, to check what it has of earlier saves");
             sleep(CHECK_INTERVAL).await;
         }
-        context.report("having the store check earlier saves, and the blocks that edits inherit");
+        context.report("having the store check earlier saves");
         let mut faulty = Vec::new();
         for (save, file) in doubts::look_for(parts, std::mem::take(&mut saves)).await {
             match patiently(context, || ask::file(parts, Query::File(file))).await {
@@ -90,19 +87,18 @@ async fn doubted<T>(
         for (save, file, path) in faulty {
             match &found[&save.root] {
                 Err(StoreError::Unreachable) => saves.push((save, file)),
-                Ok(Walked::Whole(_)) if attempt < MAX_ATTEMPTS => saves.push((save, file)),
-                Err(error) => complaints.push(format!("{path} cannot be checked in the bucket: {error}")),
-                Ok(_) => complaints.push(format!(
-                    "{path} has blocks that the bucket has lost, has damaged or cannot read, and no \
-                     office has sent them yet; switch on any machine that may have it, or save it again"
-                )),
+                Ok(Walked::Whole(_)) => {}
+                Err(error) => {
+                    complaints.push(format!("{path} cannot be checked in the bucket: {error}"))
+                }
+                Ok(Walked::Missing(_)) => complaints.push(format!("{path} {UNMENDED}")),
             }
         }
     }
     Ok(complaints)
 }
 
-async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
+pub(super) async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
     context: &Context<'_>,
     ask: impl Fn() -> F,
 ) -> Result<T, HubError> {
