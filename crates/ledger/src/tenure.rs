@@ -131,7 +131,8 @@ impl Appraiser {
             return Tenure::Kept;
         }
         let above = tables.lineage(file.entry.parent);
-        let project = above.project_of(&file.entry);
+        let project =
+            if file.is_live() { above.project_of(&file.entry) } else { tables.keeper_of(file) };
         if is_purged(tables, project) {
             return Tenure::Due;
         }

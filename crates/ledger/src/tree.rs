@@ -174,6 +174,16 @@ pub trait Tree: Tables + Sized {
         })
     }
 
+    /// The project whose retention and purge a file goes by. A whole project may have moved into another.
+    fn keeper_of(&self, stored: &Stored) -> FileId {
+        let own = self.project_of_stored(stored);
+        if stored.is_live() || own == FileId::ROOT {
+            return own;
+        }
+        let top = self.lineage(own).ids.first().copied();
+        top.unwrap_or_else(|| self.lineage(stored.entry.parent).project_of(&stored.entry))
+    }
+
     /// For the last of the folders `way`, if one of them has been in another project.
     fn first_project(&self, way: &[FileId]) -> Option<FileId> {
         way.iter().rev().find_map(|id| self.row(&keys::first_project(*id)))

@@ -69,6 +69,22 @@ impl<T: TablesMut> Step<'_, T> {
         Some(Stored { deleted_in: Some(project), ..new.clone() })
     }
 
+    /// A folder that becomes a project may have been one before. Its members of that time keep no more
+    /// than they have in the project that it leaves.
+    pub(super) fn end_old_grants(&mut self, old: &Entry, new: &Entry) {
+        let is_promoted = new.is_folder() && new.parent == FileId::ROOT && old.parent != new.parent;
+        if self.rules < Rules::Ninth || !is_promoted {
+            return;
+        }
+        let from = self.project(old);
+        for mut user in self.tables.all::<User>(keys::USERS) {
+            if let Some(granted) = user.projects.remove(&new.id) {
+                user.projects.extend(user.access(from).map(|it| (new.id, it.min(granted))));
+                self.put_user(user);
+            }
+        }
+    }
+
     /// A folder is about to move. What earlier editions deleted in it does not name its project.
     pub(super) fn note_first_project(&mut self, old: &Entry, new: &Entry) {
         if self.rules >= Rules::Ninth && old.parent != new.parent {

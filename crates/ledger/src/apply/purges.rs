@@ -2,6 +2,7 @@
 //! then its rows are erased. Only its own folder's stay, as a tombstone. `sparing` says when its blocks go.
 
 mod rescues;
+mod strays;
 
 use super::{Step, invalid};
 use crate::access::Caller;
@@ -124,7 +125,9 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn unarchived_in(&self, project: FileId) -> Vec<Unarchived> {
         let mut all = self.tables.all::<Unarchived>(keys::UNARCHIVED);
-        all.retain(|it| self.tables.lineage(it.file).ids.first() == Some(&project));
+        all.retain(|it| {
+            self.tables.stored(it.file).is_some_and(|it| self.tables.keeper_of(&it) == project)
+        });
         all
     }
 
@@ -189,7 +192,10 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_hub(caller)?;
         let mut purge = self.purge(project).ok_or(Refusal::Stale)?;
         let PurgeStage::Erasing(from) = &purge.stage else { return Err(Refusal::Stale) };
-        let next = if self.rules >= Rules::Seventh {
+        let sorting = (self.rules >= Rules::Ninth).then(|| self.sort_strays(project, from));
+        let next = if let Some(next) = sorting.flatten() {
+            Some(next)
+        } else if self.rules >= Rules::Seventh {
             // While its files have rows, they can be told from those that were only forgotten.
             let past_mentions = || Cursor(ByteBuf::from([u8::MAX]));
             let next = self.erase_mentions(&purge, from);

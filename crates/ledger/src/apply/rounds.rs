@@ -15,7 +15,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tenure::{Appraiser, collection, is_purged};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Collection, Content, Entry, FileId, Keeping, Policy, Purge, Refusal, Retention, Round,
+    Access, Collection, Content, FileId, Keeping, Policy, Purge, Refusal, Retention, Round,
     RoundId, RoundStep, Rules, TablesMut, Tenure, Time, Version, VersionId, keys, sparing,
 };
 
@@ -202,7 +202,7 @@ impl<T: TablesMut> Step<'_, T> {
             let root = version.content.as_ref()?.blocks()?.root;
             let tenure = appraiser.tenure(self.tables, (&file, &version, root), None);
             if tenure == Tenure::Due {
-                self.spare_if_purged(&appraiser, (*id, &file.entry), (root, version.committed));
+                self.spare_if_purged(&appraiser, (*id, &file), (root, version.committed));
             }
             (tenure == Tenure::Due).then(|| self.expire((id.0, Some(file)), version, round))
         };
@@ -212,12 +212,12 @@ impl<T: TablesMut> Step<'_, T> {
     fn spare_if_purged(
         &mut self,
         appraiser: &Appraiser,
-        (id, file): (VersionId, &Entry),
+        (id, file): (VersionId, &Stored),
         content: (BlockId, Time),
     ) {
-        let (project, now) = (self.tables.lineage(file.parent).project_of(file), self.now());
+        let (project, now) = (self.tables.keeper_of(file), self.now());
         if self.rules == Rules::Seventh {
-            sparing::seventh::spare_if_held(self.tables, &appraiser.spans, file, content);
+            sparing::seventh::spare_if_held(self.tables, &appraiser.spans, &file.entry, content);
         } else if self.rules >= Rules::Eighth && is_purged(self.tables, project) {
             sparing::spare(self.tables, (project, now), content, false);
             if self.rules >= Rules::Ninth {

@@ -94,7 +94,7 @@ impl Judge {
     ) -> Option<(Stored, Vec<Fate>)> {
         items.iter().find(|it| it.expired.is_some() || !has_blocks(it))?;
         let file = tables.stored(id).filter(|it| !it.entry.is_folder())?;
-        if is_purged(tables, tables.lineage(file.entry.parent).project_of(&file.entry)) {
+        if is_purged(tables, tables.keeper_of(&file)) {
             return None;
         }
         let has_lapsed = |at: usize| self.has_lapsed(tables, &file, &items[at], &items[at + 1..]);
@@ -148,15 +148,20 @@ fn has_blocks(item: &Version) -> bool {
 }
 
 fn forget_file(tables: &mut impl TablesMut, Stored { entry, .. }: &Stored) {
+    forget_places(tables, entry);
+    for key in [keys::file, keys::side_ended, keys::lock, keys::arrival] {
+        tables.delete(&key(entry.id));
+    }
+    audit::note(tables, entry.id, Time::NEVER);
+}
+
+/// All that leads from a folder to this deleted entry.
+pub fn forget_places(tables: &mut impl TablesMut, entry: &crate::Entry) {
     for place in tables.row(&keys::last_place(entry.id)).into_iter().chain([entry.place()]) {
         forget_at(tables, &place, entry.id);
     }
-    let own = [keys::file, keys::last_place, keys::side_ended, keys::lock, keys::arrival]
-        .map(|key| key(entry.id));
-    for key in own.into_iter().chain([keys::trash(entry.parent, &entry.name, entry.id)]) {
-        tables.delete(&key);
-    }
-    audit::note(tables, entry.id, Time::NEVER);
+    tables.delete(&keys::last_place(entry.id));
+    tables.delete(&keys::trash(entry.parent, &entry.name, entry.id));
 }
 
 /// What a name that `file` once had remembers of it.

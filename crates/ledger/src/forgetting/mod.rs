@@ -12,6 +12,7 @@ pub mod verdicts;
 use serde::{Deserialize, Serialize};
 
 use self::histories::Judge;
+pub(crate) use self::histories::forget_places;
 use crate::limits::FORGETTING_INTERVAL;
 use crate::rows::{RawRow, Rows, RowsMut};
 use crate::tree::Stored;

@@ -38,8 +38,7 @@ impl<T: Tables> View<'_, T> {
             }
             let file = tables.stored(id);
             if let Some((project, _)) = trial {
-                let entry = &file.as_ref()?.entry;
-                (tables.lineage(entry.parent).project_of(entry) == project).then_some(())?;
+                (tables.keeper_of(file.as_ref()?) == project).then_some(())?;
             }
             let tenure = match file {
                 _ if version.expired.is_some() => Tenure::Expired,
@@ -72,8 +71,7 @@ impl<T: Tables> View<'_, T> {
 
     pub(super) fn project_of(&self, VersionId(file, number): VersionId) -> Option<FileId> {
         self.tables.version(file, number).filter(|it| it.expired.is_none())?;
-        let entry = self.find(file)?.entry;
-        let project = self.tables.lineage(entry.parent).project_of(&entry);
+        let project = self.tables.keeper_of(&self.tables.stored(self.find(file)?.entry.id)?);
         (!is_purged(self.tables, project)).then_some(project)
     }
 

@@ -6,6 +6,7 @@ mod mix;
 mod orders;
 mod pending;
 mod stocktaking;
+mod strays;
 mod terms;
 mod usage;
 
@@ -352,13 +353,13 @@ fn no_operation_brings_back_a_version_that_has_expired() {
 }
 
 impl Studio {
-    fn do_chores(&mut self) {
+    pub fn do_chores(&mut self) {
         while let all @ [_, ..] = &chores(&self.tables)[..] {
             all.iter().for_each(|it| assert_eq!(self.keep(HUB, it.clone()), Reply::Done));
         }
     }
 
-    fn take_snapshot(&mut self, id: u64, scope: FileId) {
+    pub fn take_snapshot(&mut self, id: u64, scope: FileId) {
         let take = SnapshotStep::Take { scope, name: name(&format!("lock {id}")) };
         assert_eq!(self.keep(A, Keeping::Snapshot(id, take)), Reply::Done);
     }
@@ -553,18 +554,4 @@ fn d66_letting_go_for_a_purge_ends_only_the_holds_whose_saves_are_in_its_project
     assert_eq!(held(&studio), [1, 2, 3]);
     studio.run_round();
     assert_eq!(studio.awaited(show.id), None);
-}
-
-#[test]
-#[should_panic(expected = "it expires with another project")]
-fn known_bug_z69_what_was_deleted_before_its_folder_moved_keeps_its_own_projects_retention() {
-    let (mut studio, _) = retaining();
-    let closed = studio.folder(A, FileId::ROOT, "closed").id;
-    let cut = studio.folder(A, closed, "cut");
-    let file = studio.create(A, cut.id, "fees", 77);
-    studio.run(Command::Archived { roots: vec![BlockId([77; 32])], epoch: 0 });
-    studio.commit(A, delete_of(&file));
-    studio.commit(A, rename_of(&cut, studio.project, "cut"));
-    studio.pass(30, &[]);
-    assert!(studio.tenure(77) == Tenure::Kept, "it expires with another project");
 }
