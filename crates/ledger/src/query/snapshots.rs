@@ -28,6 +28,14 @@ impl Caller {
 }
 
 impl<T: Tables> View<'_, T> {
+    /// As [`Caller::sees_frozen`]. A name that its file no longer has may have stayed behind too.
+    fn sees_row(&self, snapshot: &Snapshot, row: &FrozenRow) -> bool {
+        let has_name =
+            || self.tables.stored(row.version.0).is_some_and(|it| it.entry.name == row.name);
+        self.caller.sees_frozen(self.tables, snapshot, row.version.0)
+            && (self.caller.may(Access::Viewer, snapshot.project) || has_name())
+    }
+
     pub(super) fn snapshots(&self, from: &Cursor) -> Page<Snapshot> {
         self.page_of(keys::SNAPSHOTS, from, |snapshot: Snapshot| {
             let path = self.find(snapshot.scope).map_or(snapshot.path.clone(), |it| it.path);
@@ -93,7 +101,7 @@ impl<T: Tables> View<'_, T> {
                     .filter(is_shown)
                     .ok_or(Refusal::NotFound)?;
                 self.page_of(&keys::frozen_in(snapshot, folder), from, |row: FrozenRow| {
-                    let is_seen = self.caller.sees_frozen(self.tables, &whole, row.version.0);
+                    let is_seen = self.sees_row(&whole, &row);
                     self.thaw(snapshot, row).filter(|_| is_seen)
                 })
             }
@@ -112,10 +120,10 @@ impl<T: Tables> View<'_, T> {
             return Ok(Page { items: Vec::new(), next: None });
         }
         let withheld = self.page_of(&keys::frozen_rows(snapshot), from, |row: FrozenRow| {
-            (!self.caller.sees_frozen(self.tables, &whole, row.version.0)).then_some(())
+            (!self.sees_row(&whole, &row)).then_some(())
         });
-        let why = "part of that snapshot stayed in a project that you may not see; copy from its \
-                   folder instead, or ask someone who has both projects";
+        let why = "part of that snapshot stayed in a project that you may not see, or has been renamed; \
+                   copy from its folder instead, or ask someone who has both projects";
         match withheld.items[..] {
             [] => Ok(Page { items: Vec::new(), next: withheld.next }),
             _ => Err(Refusal::Invalid(why.into())),

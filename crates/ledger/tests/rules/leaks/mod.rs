@@ -4,7 +4,7 @@ mod random;
 
 use std::collections::BTreeSet;
 
-use crate::outsiders::{GUEST, with_guest_editor};
+use crate::outsiders::{GUEST, grant, with_guest_editor};
 use crate::support::*;
 
 const SECRET: u8 = 77;
@@ -35,6 +35,22 @@ fn in_guests_reach(studio: &Studio) -> (BTreeSet<FileId>, BTreeSet<u8>) {
     let ids = BTreeSet::from_iter(found.map(|it| it.entry.id));
     let tags = ids.iter().flat_map(|it| tags_of(studio, *it)).collect();
     (ids, tags)
+}
+
+/// Every entry of every snapshot that the guest can list.
+fn frozen_for_guest(studio: &Studio) -> Vec<FrozenEntry> {
+    let (mut all, mut next) = (Vec::new(), vec![FrozenFolder::Top]);
+    while let Some(folder) = next.pop() {
+        let question = Query::Frozen { folder, from: Cursor::default() };
+        let Ok(Answer::Frozen(page)) = studio.ask(GUEST, question) else { panic!() };
+        for entry in page.items {
+            if let FrozenBody::Folder(inner) = entry.body {
+                next.push(inner);
+            }
+            all.extend(entry.version.is_some().then_some(entry));
+        }
+    }
+    all
 }
 
 fn tags_of(studio: &Studio, file: FileId) -> Vec<u8> {
@@ -432,4 +448,31 @@ fn y4_a_conflict_with_only_one_side_is_never_made_in_the_trash() {
         Put { base: Base::Refilled(first.made_by), ..studio.creation(studio.project, "notes", 3) };
     let conflict = studio.conflict(A, save);
     assert_eq!((studio.file(conflict.id).deleted, sides(&conflict)), (None, vec![Some(bytes(3))]));
+}
+
+#[test]
+fn z121_a_folder_that_becomes_a_project_again_gives_nobody_more_than_they_had_in_it() {
+    for access in [None, Some(Access::Viewer), Some(Access::Editor)] {
+        let (mut studio, closed, _) = studio();
+        access.inspect(|_| grant(&mut studio, closed, access));
+        let film = studio.file(studio.project).entry;
+        let film = studio.commit(HUB, rename_of(&film, closed, "promo"));
+        studio.commit(HUB, rename_of(&film, FileId::ROOT, "sequel"));
+        assert_eq!(rights(&studio.tables, &GUEST.into()).unwrap().access(film.id), access);
+    }
+}
+
+#[test]
+fn z122_a_shared_folders_snapshot_and_reservations_show_no_name_that_stayed_behind() {
+    let (mut studio, _, cut) = studio();
+    let [title, budget, _] =
+        ["secret title", "secret budget", "notes"].map(|it| studio.create(A, cut.id, it, 1));
+    studio.take_snapshot(1, cut.id);
+    studio.do_chores();
+    studio.reserve(A, budget.id);
+    studio.commit(A, rename_of(&title, cut.id, "codename"));
+    studio.commit(A, delete_of(&budget));
+    studio.commit(A, rename_of(&cut, studio.project, "cut"));
+    let frozen = Vec::from_iter(frozen_for_guest(&studio).into_iter().map(|it| it.name));
+    assert_eq!((frozen, studio.totals().reservations), (vec![name("notes")], 0));
 }
