@@ -2,7 +2,7 @@
 //!
 //! A folder that goes out of sight while work here is in it, or whose move would close a loop with
 //! another, keeps the place that it had until that is over. The hub is asked where it has gone, and the
-//! way there is listed. If it is deleted or hidden, it stays, and gives its name up to any newcomer.
+//! way there is listed. If it is deleted, hidden or in a loop, it stays, and gives its name up to any newcomer.
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
@@ -69,7 +69,6 @@ impl Drive {
         let (&folder, kept) = self.mirror.kept.all.iter().find(|(folder, kept)| {
             kept.spare_name.is_none()
                 && self.queue.index.placements.last(folder).is_none()
-                && self.end_of_way_to(**folder).is_some()
                 && self.mirror.at(&kept.place.spot()).is_some_and(|it| !shows_elsewhere(&it))
         })?;
         let note = format!("unsent, {}", &blake3::hash(&folder.0).to_hex()[..6]);

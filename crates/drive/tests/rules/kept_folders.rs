@@ -60,3 +60,24 @@ fn y5_it_takes_no_new_name_until_the_hub_has_said_where_it_is() {
         assert_eq!(a.mkdir("p/cache/new").err(), (!is_answered).then_some(Errno::Offline));
     }
 }
+
+#[test]
+fn y5_nor_does_one_that_is_kept_out_of_a_loop_of_moves_hide_the_next() {
+    let (hub, mut a, mut b) = pair();
+    ["p/x", "p/y"].iter().for_each(|it| _ = b.mkdir(it).unwrap());
+    sync(&mut b, &mut a);
+    a.stall_uploads_from = 1;
+    a.write(&process(), "p/x/saved", "work");
+    a.rename(&process(), "p/x", "p/y/x").unwrap();
+    b.rename(&process(), "p/y", "p/x/y").unwrap();
+    b.mkdir("p/y").unwrap();
+    b.write(&process(), "p/y/sim", "new");
+    sync(&mut b, &mut a);
+    assert_eq!(a.names("p/y"), ["sim"]);
+    let spare = a.names("p").into_iter().find(|it| it.starts_with("y (unsent")).unwrap();
+    assert_eq!(a.peek(&format!("p/{spare}/x/saved")), "work");
+    a.stall_uploads_from = u64::MAX;
+    a.sync();
+    assert_eq!(hub.history("p/x/saved"), ["work"]);
+    assert_eq!(a.names("p"), ["x", "y"]);
+}

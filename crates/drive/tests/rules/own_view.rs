@@ -51,7 +51,8 @@ fn v2_a_refused_move_does_not_put_a_folder_inside_itself() {
     b.sync();
     a.connect();
     a.sync();
-    assert_eq!(a.peek("p/y/x/saved"), LARGE);
+    let spare = a.names("p").into_iter().find(|it| it.starts_with("y (unsent")).unwrap();
+    assert_eq!([a.peek("p/y"), a.peek(&format!("p/{spare}/x/saved"))], ["taken", LARGE]);
     drain(&mut a, &mut b);
     assert_eq!([a.peek("p/y"), a.peek("p/x/saved")], ["taken", LARGE]);
 }
