@@ -38,6 +38,11 @@ const MAX_SPARE_BYTES_WHILE_SHRINKING: u64 = 1 << 20;
 /// Linux has written older copies out by itself, unless it is set to wait longer.
 const WRITE_BACK_TIME: Duration = Duration::from_secs(60);
 
+/// The machine's own latest saves may take one part in this many of the cache, for this long. By then
+/// their keepers have graded them.
+const FRESH_SHARE_DIVISOR: u64 = 2;
+const FRESH_TIME: Duration = Duration::from_mins(5);
+
 /// Why a machine has a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Class {
@@ -103,6 +108,8 @@ pub(crate) struct Incoming {
 pub(crate) enum Admission {
     Reserved(Option<Berth>),
     EvictFirst(BlockId),
+    /// A fresh save is next to go, and may be in no other cache yet. Make it a first copy.
+    RaiseFirst(BlockId),
     MakeHoleFirst(Extent),
     Refused,
 }
@@ -145,6 +152,9 @@ pub(crate) struct Inventory {
     /// When evicted copies were last used, by the start of their ids. Oldest eviction first.
     evicted: LinkedHashMap<u64, Tick>,
     lately_written: VecDeque<(Stamp, BlockId)>,
+    /// When each was saved, and its footprint. Oldest first.
+    fresh_saves: LinkedHashMap<BlockId, (Stamp, u64)>,
+    fresh_bytes: u64,
     last_tick: Tick,
     reserved_bytes: u64,
     reserved_protected_bytes: u64,
@@ -195,6 +205,27 @@ impl Inventory {
             capacity.saturating_sub(above) > 2 * capacity / READ_SHARE_DIVISOR
         };
         Class::ALL.into_iter().find(has_room).unwrap_or(Class::First)
+    }
+
+    pub fn note_fresh_save(&mut self, id: BlockId, length: u32, limit: u64, now: Stamp) {
+        self.fresh_bytes += footprint(length);
+        self.fresh_bytes -=
+            self.fresh_saves.insert(id, (now, footprint(length))).map_or(0, |it| it.1);
+        while let Some((_, &(saved, size))) = self.fresh_saves.front()
+            && (self.fresh_bytes > limit / FRESH_SHARE_DIVISOR || now.since(saved) > FRESH_TIME)
+        {
+            self.fresh_saves.pop_front();
+            self.fresh_bytes -= size;
+        }
+    }
+
+    fn making_way(&self, victim: BlockId, now: Stamp) -> Admission {
+        let is_fresh =
+            self.fresh_saves.get(&victim).is_some_and(|it| now.since(it.0) <= FRESH_TIME);
+        match is_fresh && self.label(victim).is_some_and(|it| it.standing.class < Class::First) {
+            true => Admission::RaiseFirst(victim),
+            false => Admission::EvictFirst(victim),
+        }
     }
 
     pub fn room_for_reads_bytes(&self, capacity: u64) -> u64 {
@@ -358,8 +389,9 @@ impl Inventory {
             true => self.victim(Class::Kept, size, None, limit, now),
             false => self.victim(standing.class, size, copied, limit, now),
         };
+        let step = victim.map(|it| self.making_way(it, now));
         let hole = || self.space.take_longest_spare().map(Admission::MakeHoleFirst);
-        victim.map(Admission::EvictFirst).or_else(hole).unwrap_or(Admission::Refused)
+        step.or_else(hole).unwrap_or(Admission::Refused)
     }
 
     pub fn may_copy(&self, class: Class, size: u64, used: Stamp, limit: u64, now: Stamp) -> bool {
@@ -433,7 +465,9 @@ mod tests {
                     inventory.space.add_hole(extent);
                     holes += 1;
                 }
-                Admission::Refused => panic!("nothing is pinned"),
+                Admission::Refused | Admission::RaiseFirst(_) => {
+                    panic!("nothing is pinned or fresh")
+                }
                 Admission::Reserved(berth) => {
                     let label = Label::new(length, standing, used, Home::Slab(berth.unwrap()));
                     inventory.end_reservation(incoming, berth, Some(label));
@@ -531,7 +565,7 @@ mod tests {
                     inventory.space.free(label);
                 }
                 Admission::MakeHoleFirst(extent) => inventory.space.add_hole(extent),
-                Admission::Reserved(_) | Admission::Refused => break,
+                Admission::Reserved(_) | Admission::Refused | Admission::RaiseFirst(_) => break,
             }
             // Two blocks, and a short hole on each side that counts as spare again.
             assert!(inventory.space.spare_bytes() <= 4 * MIB);

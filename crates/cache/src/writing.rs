@@ -46,10 +46,15 @@ impl Cache {
         })
     }
 
-    /// For a block that this machine has just saved. As a spare in a cache that is full of the office's
-    /// copies, it would be evicted by the next few, before anyone else had it.
-    pub fn class_of_fresh_save(&self) -> Class {
-        self.limit_bytes(false).map_or(Class::Read, |it| self.inventory().class_that_lasts(it))
+    /// As [`Self::put`], for a block that this machine has just saved. As a spare in a cache that is
+    /// full of the office's copies, it would be evicted by the next few, before anyone else had it.
+    pub fn put_save(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
+        let limit = self.limit_bytes(false).unwrap_or(self.0.capacity_bytes);
+        let mut inventory = self.inventory();
+        inventory.note_fresh_save(block.id(), block.bytes().len() as u32, limit, Stamp::now());
+        let class = class.max(inventory.class_that_lasts(limit));
+        drop(inventory);
+        self.put(block, class)
     }
 
     fn limit_bytes(&self, for_file: bool) -> Option<u64> {
@@ -159,6 +164,9 @@ impl Cache {
                 Admission::Reserved(berth) => return Ok(berth),
                 Admission::Refused => return Err(CacheError::Full { capacity_bytes: limit }),
                 Admission::EvictFirst(victim) => self.evict(victim),
+                Admission::RaiseFirst(id) => {
+                    self.relabel(id, |it| it.with_class(Class::First));
+                }
                 Admission::MakeHoleFirst(extent) => {
                     // If this fails, the next start finds the pages spare again.
                     let _ = self.0.folder.make_hole(extent);

@@ -498,3 +498,18 @@ fn a_cache_opens_before_it_is_listed_and_a_read_waits_for_that() {
     assert!(cache.is_listed() && cache.usage().pinned_bytes == BLOCK_BYTES);
     fs::remove_file(dir.path().with_added_extension("lock")).unwrap();
 }
+
+#[test]
+fn d118_a_full_cache_keeps_fresh_saves_up_to_half_its_size_whatever_else_it_holds() {
+    for (firsts, others) in [(0, 96), (40, 30), (66, 0), (66, 30), (84, 12), (96, 0)] {
+        let (_dir, cache) = cache_of(96);
+        put_all(&cache, 0..firsts, Class::First);
+        put_all(&cache, 100..100 + others, Class::Kept);
+        put_all(&cache, 200..296 - firsts - others, Class::Read);
+        for number in 300..340 {
+            cache.put_save(&block(number), Class::Read).unwrap();
+        }
+        put_all(&cache, 400..600, Class::Read);
+        assert_eq!(held(&cache, 300..340), 40, "beside {firsts} first copies and {others} others");
+    }
+}

@@ -131,7 +131,7 @@ impl Swarm {
             let (block, class) = (block.clone(), upkeep.class_of_read(id));
             let kept = self.on_disk(move |cache| match to_office {
                 true => cache.protect(&block, class),
-                false => cache.put(&block, class.max(cache.class_of_fresh_save())),
+                false => cache.put_save(&block, class),
             });
             if kept.await.is_some_and(|kept| kept.is_ok()) {
                 upkeep.announce(id, Cause::Written);
