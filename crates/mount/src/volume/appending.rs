@@ -1,12 +1,13 @@
 //! Open, lock, append: a handle that can only add to a file, and has not yet, has no base to
 //! protect. Nor has one whose file is empty. So a lock moves it to the newest version, where any
-//! other handle gets `ESTALE`. The kernel then has an older end, so an append goes by the draft's.
+//! other handle gets `ESTALE`. The kernel may then have an older end, so an append goes by the draft's.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::{Need, Saved};
+use tokio::time::timeout;
 
 use super::closers::look;
 use super::{Handle, Volume, Writer};
@@ -14,9 +15,13 @@ use crate::body::OpenDraft;
 use crate::calls::declines_to_append;
 use crate::failure::Result;
 use crate::process::Sender;
+use crate::takeover::Writing;
 
 /// Only a lock that would otherwise fail waits for this.
 const MAX_WAIT_FOR_CLOSED_HANDLES: Duration = Duration::from_secs(3);
+
+/// Without it, only an append that `/proc` shows can be told from a write at the older end.
+const MAX_WAIT_FOR_LAST_BYTE: Duration = Duration::from_secs(5);
 
 pub(super) fn only_appends(flags: i32) -> bool {
     flags & (libc::O_ACCMODE | libc::O_APPEND | libc::O_TRUNC) == libc::O_WRONLY | libc::O_APPEND
@@ -30,25 +35,72 @@ impl Volume {
         sender: Sender,
         handle: FileHandle,
         offset: u64,
-        len: u64,
     ) -> Result<()> {
         let handle = self.handle(handle)?;
         let draft = &handle.writer()?.draft;
-        if offset == draft.bytes.len() {
+        let end = draft.bytes.len();
+        if offset == end {
             return Ok(());
         }
-        let (ends, is_shared) =
-            (draft.former_ends.lock().clone(), draft.is_shared.load(Ordering::SeqCst));
-        // Another writer may have moved a former end on, and an earlier process's are not known.
-        let may_be_older_end = ends.contains(&offset)
-            || (is_shared && (!ends.is_empty() || self.is_inherited(handle.number)))
+        let is_former_end = draft.former_ends.lock().contains(&offset);
+        // An earlier process's former ends are not known.
+        let may_be_older_end = is_former_end
+            || (draft.is_shared.load(Ordering::SeqCst) && self.is_inherited(handle.number))
+            || (offset > end && self.is_being_emptied(&handle))
             || self.inodes.lock().get(handle.inode)?.may_end_elsewhere;
         if !look(move || declines_to_append(sender.thread)).await.unwrap_or(!may_be_older_end) {
-            draft.note_former_end(offset + len);
             return Ok(());
         }
         let reason = "it is open to append, and `RWF_NOAPPEND` is not supported; open it again without `O_APPEND`";
         Err(self.refuse((handle.inode, None), Errno::EOPNOTSUPP, reason))
+    }
+
+    /// After an append that the kernel took to be at `offset`. Now it is known where that ends the file.
+    pub fn note_append(&self, handle: FileHandle, offset: u64, len: u64) {
+        let Ok(handle) = self.handle(handle) else { return };
+        let Some(Writer { draft, .. }) = &handle.writer else { return };
+        if let Ok(inode) = self.inodes.lock().get(handle.inode) {
+            inode.may_end_elsewhere = false;
+        }
+        let has_zero = draft.former_ends.lock().contains(&0);
+        let may_be_zeroed = has_zero && self.is_being_emptied(&handle);
+        let _changing = draft.changing.lock();
+        let (mut ends, end) = (draft.former_ends.lock(), draft.bytes.len());
+        if offset + len == end {
+            ends.retain(|it| *it > end);
+        } else {
+            // A `stat` may have given it the true end in the meantime.
+            *ends = vec![offset + len, end.saturating_sub(len)];
+        }
+        ends.extend(may_be_zeroed.then_some(0));
+    }
+
+    /// Whether another open with `O_TRUNC` may have yet to return. The kernel takes the file to be empty
+    /// only then, and forgets the appends that have come since it was.
+    fn is_being_emptied(&self, handle: &Handle) -> bool {
+        self.writers_of(handle.node).iter().any(|it| {
+            let is_opening = |writer: &Writer| {
+                *writer.writing.lock() == Writing::Begun
+                    && !writer.has_written.load(Ordering::Relaxed)
+            };
+            it.number != handle.number
+                && !it.has_been_closed.load(Ordering::Relaxed)
+                && it.writer.as_ref().is_some_and(is_opening)
+        })
+    }
+
+    /// The draft's length has changed without the kernel's knowing. Linux can be told only of a
+    /// longer file, and only with its last byte. Drop the inode's pages afterwards.
+    async fn tell_kernel_of_end(&self, handle: &Handle, draft: &OpenDraft) {
+        let (end, readers) = (draft.bytes.len(), self.workstation.readers());
+        let Some(last) = end.checked_sub(1) else { return };
+        let reading = timeout(MAX_WAIT_FOR_LAST_BYTE, handle.reader.read(readers, last, 1));
+        let Ok(Ok(tail)) = reading.await else { return };
+        self.kernel().extend(handle.inode, end, tail.concat()).await;
+        // Another writer's append may be on its way, with the older end.
+        if !draft.is_shared.load(Ordering::SeqCst) {
+            draft.former_ends.lock().retain(|it| *it > end);
+        }
     }
 
     /// The draft's length may have changed without the kernel's knowing.
@@ -70,6 +122,9 @@ impl Volume {
             }
         };
         if has_moved {
+            if writer.is_some_and(|it| it.only_appends) {
+                self.tell_kernel_of_end(handle, draft).await;
+            }
             self.kernel().drop_pages(handle.inode).await;
         }
         has_moved

@@ -51,9 +51,6 @@ impl Volume {
         let mut turn = Turn { _changing: draft.changing.lock(), draft: &draft.bytes, aside: None };
         if draft.is_shared.load(Ordering::SeqCst) {
             let touch = touch(draft.bytes.len());
-            if touch == Touch::Emptying {
-                draft.note_former_end(0);
-            }
             let (copies, also) = self.workstation.with_drive(|drive, _| {
                 let routing = drive.judge_mut().route_change(writer.id, touch);
                 (self.hold_all(routing.copies), routing.also)

@@ -173,7 +173,14 @@ impl Volume {
         };
         let is_padding = range.start >= writer.draft.bytes.len() && data.iter().all(|it| *it == 0);
         let write = |bytes: &Draft| self.workstation.write(bytes, start(bytes), data);
+        let end = writer.draft.bytes.len();
         let written = turn.as_ref().map_err(|errno| *errno).and_then(|turn| turn.change(write));
+        if written.is_err() {
+            // Part of it may have been made.
+            writer.draft.note_former_end(end);
+        } else if sender.is_some() && offset.is_some() {
+            writer.draft.former_ends.lock().iter_mut().for_each(|it| *it = range.end.max(*it));
+        }
         if written.is_ok() {
             replaced
                 .inspect(|it| writer.draft.stale_pages.lock().note_write(range.start, it, data));

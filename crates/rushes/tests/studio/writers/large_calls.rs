@@ -109,8 +109,7 @@ END"
 }
 
 #[test]
-#[should_panic(expected = "it was appended")]
-fn known_bug_w86_so_it_is_by_aio_once_a_second_writer_has_emptied_the_file() {
+fn w86_so_it_is_by_aio_once_a_second_writer_has_emptied_the_file() {
     let (_studio, a) = alone_with_file();
     a.shell(&format!(
         "python3 - <<'END'
@@ -121,7 +120,50 @@ by_aio(second, b'HEAD', 0x20)
 END"
     ));
     a.sync();
-    assert_ne!(a.text("p/f"), "head bodyHEAD", "it was appended");
+    assert_eq!(a.text("p/f"), "head body");
+}
+
+/// The head is where the kernel took the file to end before the lock.
+#[test]
+fn w86_so_it_is_at_the_very_end_that_a_lock_has_moved_the_file_from() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/take", "");
+    sync(&a, &b);
+    let (log, root) = (b.path("p/take"), b.path("p"));
+    let colleague = format!("printf body >> {} && {RUSHES} sync {}", log.display(), root.display());
+    let before = format!(
+        "import fcntl; assert os.system('{colleague}') == 0; fcntl.flock(fd, fcntl.LOCK_EX)"
+    );
+    refuse_to_overwrite(&a, &before, "by_aio, by_call");
+    assert_eq!(a.text("p/take"), "body++");
+}
+
+#[test]
+fn w86_so_it_is_after_a_write_has_failed() {
+    let (_studio, a) = alone_with_file();
+    a.write("p/take", "head body");
+    let before = "try: os.pwrite(os.open('p/take', os.O_WRONLY), b'!', 1 << 62)
+except OSError: pass
+else: assert False";
+    refuse_to_overwrite(&a, before, "by_aio");
+    assert_eq!(a.text("p/take"), "head body+");
+}
+
+/// The kernel then has an end that is too far on.
+#[test]
+fn w86_appends_by_aio_land_after_a_lock_has_moved_the_file_to_a_shorter_version() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/take", "a long first version");
+    sync(&a, &b);
+    b.read("p/take");
+    let (log, root) = (b.path("p/take"), b.path("p"));
+    let (log, root) = (log.display(), root.display());
+    let colleague = format!("truncate -s 6 {log} && {RUSHES} sync {root}");
+    let before = format!(
+        "import fcntl; assert os.system('{colleague}') == 0; fcntl.flock(fd, fcntl.LOCK_EX)"
+    );
+    refuse_to_overwrite(&a, &before, "by_aio, by_aio, by_aio");
+    assert_eq!(a.text("p/take"), "a long+++");
 }
 
 #[test]
