@@ -35,6 +35,11 @@ pub(crate) fn descriptor_being_described(thread: u32) -> Option<i32> {
     argument(1).filter(|_| is_stat)?.try_into().ok()
 }
 
+/// Whether the thread is waiting in `close` itself, and not in another call that closes. It blocks.
+pub(crate) fn is_in_close(thread: u32) -> Option<bool> {
+    Some(call_of(thread)?.0 == libc::SYS_close)
+}
+
 /// Whether the thread is waiting in a write with `RWF_NOAPPEND`. `None` if Linux does not show the
 /// call's flags, as with AIO and io_uring. It blocks.
 pub(crate) fn declines_to_append(thread: u32) -> Option<bool> {

@@ -201,6 +201,8 @@ pub(crate) struct Closer {
     pub is_exiting: bool,
     /// It is inside `execve`.
     pub is_starting: bool,
+    /// It is exiting with a status other than zero.
+    pub has_failed: bool,
 }
 
 impl Closer {
@@ -214,6 +216,7 @@ impl Closer {
         let code = sizes.as_ref().and_then(|sizes| sizes.split(' ').nth(3));
         let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
+        let has_failed = stat.as_ref().is_some_and(|it| it.wait_status != 0);
         let ending = stat.map_or(Ending::None, |stat| match fatal_signal(thread, &stat) {
             0 => Ending::None,
             libc::SIGTERM => Ending::Stopped {
@@ -225,7 +228,7 @@ impl Closer {
             },
             _ => Ending::Killed,
         });
-        Self { pid, ending, is_exiting, is_starting }
+        Self { pid, ending, is_exiting, is_starting, has_failed }
     }
 }
 

@@ -134,14 +134,20 @@ impl Requests {
 
     fn set_lock(&self, request: &Request, lock: LockRequest, waits: bool, reply: ReplyEmpty) {
         let (id, sender) = (request.request_id(), sender(request));
-        let lock_waits = self.lock_waits.clone();
+        let (lock_waits, is_resent) = (self.lock_waits.clone(), is_resent(request));
         let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
         self.run(request, async move |volume| {
             let setting = volume.set_lock(sender, lock, interrupted);
             // Any other kind may end an exclusive lock, and so save what was written under that.
             let result = match lock.kind {
                 LockType::Write => setting.await,
-                _ => volume.confirmed(sender, setting).await,
+                _ => {
+                    let vouched = async {
+                        setting.await?;
+                        volume.vouch_for_unlock(lock.handle, is_resent)
+                    };
+                    volume.confirmed(sender, vouched).await
+                }
             };
             lock_waits.lock().remove(&id);
             answer!(reply, result);
@@ -552,7 +558,7 @@ impl Filesystem for Requests {
             async move {
                 let not_leaving = volume.changes.clone().read_owned().await;
                 if let Some(sender) = sender.filter(|_| appends) {
-                    volume.require_append(sender, handle, offset, len.into()).await?;
+                    volume.require_append(sender, handle, offset).await?;
                 }
                 if new_log.is_some() {
                     volume.save_before_log_restarts(handle, new_log).await;
@@ -569,8 +575,8 @@ impl Filesystem for Requests {
             let finish = volume.explained((inode, None), written);
             let (volume, written) =
                 (volume.clone(), finish.as_ref().map(|_| len).map_err(|it| *it));
-            if written.is_err() {
-                volume.note_moved_end(inode);
+            if appends && written.is_ok() {
+                volume.note_append(handle, offset, len.into());
             }
             let commit =
                 written.ok().and_then(|_| volume.follow_write_to_log(handle, offset, data));
@@ -666,11 +672,7 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run_through(request, handle, async move |volume| {
-            let closing = async {
-                volume.flush(sender, handle, Some(owner)).await?;
-                volume.vouch_for_close(sender, handle).await
-            };
-            answer!(reply, volume.confirmed(sender, closing).await)
+            answer!(reply, volume.confirmed_close(sender, handle, owner).await)
         });
     }
 

@@ -10,7 +10,7 @@ use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_ledger::Name;
@@ -77,21 +77,25 @@ struct Seen {
 /// The answers that are awaited. Samba can leave a share and come back between two looks, but not
 /// without a request to this mount. So there is also a look during each of its requests.
 #[derive(Default)]
-pub(crate) struct Answers(Mutex<Vec<(u32, Weak<Answer>)>>);
+pub(crate) struct Answers {
+    awaited: Mutex<Vec<(u32, Weak<Answer>)>>,
+    /// When a long wait for the hub last ended.
+    pub last_held_up: Mutex<Option<Instant>>,
+}
 
 impl Answers {
     /// As [`Answer::expect`].
     pub async fn expect(&self, pid: u32) -> Option<Arc<Answer>> {
         let answer = kernel_waits::PROCESSES.run(move || Answer::expect(pid)).await;
         let answer = Arc::new(answer.ok()??);
-        self.0.lock().push((pid, Arc::downgrade(&answer)));
+        self.awaited.lock().push((pid, Arc::downgrade(&answer)));
         Some(answer)
     }
 
     /// Call it while that thread waits for a request.
     pub async fn look_at(&self, thread: u32) {
         let own = {
-            let mut all = self.0.lock();
+            let mut all = self.awaited.lock();
             all.retain(|(_, it)| it.strong_count() > 0);
             Vec::from_iter(all.iter().filter(|it| it.0 == thread).filter_map(|it| it.1.upgrade()))
         };
@@ -229,6 +233,49 @@ impl Answer {
 
     fn rests(&self) -> bool {
         status_of(self.pid, "State:").is_none_or(|it| it.starts_with(['S', 'Z']))
+    }
+}
+
+/// What a process has read from its TCP connections, and written to them.
+#[derive(Clone)]
+pub(crate) struct Traffic {
+    descriptors: Vec<i32>,
+    read: u64,
+    written: u64,
+    /// For this long nothing has come, and nothing new has been sent.
+    pub silence: Duration,
+}
+
+impl Traffic {
+    /// With `earlier` it looks only at the same connections, which is quicker. `None` if in doubt.
+    pub fn of(pid: u32, earlier: Option<Self>) -> Option<Self> {
+        let all = || Some(Vec::from_iter(sockets_of(pid)?.into_iter().map(|it| it.0)));
+        let (numbers, process) = (earlier.map(|it| it.descriptors).or_else(all)?, pidfd_of(pid)?);
+        let mut traffic =
+            Self { descriptors: Vec::new(), read: 0, written: 0, silence: Duration::MAX };
+        for number in numbers {
+            let socket = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()?;
+            let Some((written, info)) = bytes_written(&socket).zip(tcp_info(&socket)) else {
+                continue;
+            };
+            let unread = rustix::io::ioctl_fionread(&socket).ok()?;
+            (tcp_info(&socket)?.tcpi_bytes_received == info.tcpi_bytes_received).then_some(())?;
+            let silence_ms = match info.tcpi_retransmits {
+                0 => info.tcpi_last_data_recv.min(info.tcpi_last_data_sent),
+                _ => info.tcpi_last_data_recv,
+            };
+            traffic.descriptors.push(number);
+            traffic.read += info.tcpi_bytes_received.checked_sub(unread)?;
+            traffic.written += written;
+            traffic.silence = traffic.silence.min(Duration::from_millis(silence_ms.into()));
+        }
+        Some(traffic).filter(|it| !it.descriptors.is_empty())
+    }
+
+    /// Whether it has answered the request that it was at then, and has read no other.
+    pub fn only_answers_since(&self, earlier: &Self) -> bool {
+        (&self.descriptors, self.read) == (&earlier.descriptors, earlier.read)
+            && self.written > earlier.written
     }
 }
 

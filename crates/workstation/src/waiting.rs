@@ -37,6 +37,8 @@ pub enum WaitForHub {
 pub enum NotCommitted {
     /// It stays queued.
     Yet,
+    /// So it does, and it is only the hub or the store that keeps it there.
+    Outage,
     /// Its author has been told.
     Refused,
 }
@@ -212,12 +214,15 @@ impl Workstation {
                     Delivery::Withdrawn => break has_all = false,
                     Delivery::Refused => return Err(NotCommitted::Refused),
                     Delivery::Undecided if waits_for_commits(&self.0) => {}
+                    Delivery::Undecided if !local.peek(Drive::is_revoked) => {
+                        return Err(NotCommitted::Outage);
+                    }
                     Delivery::Undecided | Delivery::Held => return Err(NotCommitted::Yet),
                 }
                 if let Some(failed) = publisher.last_failure().filter(|it| *it > began)
                     && failed - *first_failure.get_or_insert(failed) > PATIENCE
                 {
-                    return Err(NotCommitted::Yet);
+                    return Err(NotCommitted::Outage);
                 }
                 _ = timeout(CHECK_INTERVAL, changed).await;
             }
@@ -233,6 +238,13 @@ impl Workstation {
         {
             sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    /// For a call that tries again for as long as an outage lasts. Returns whether there is one.
+    pub async fn sit_out_a_moment_of_outage(&self) -> bool {
+        let is_out = !can_commit(&self.0) && !self.0.local.peek(Drive::is_revoked);
+        sleep(CHECK_INTERVAL).await;
+        is_out
     }
 
     /// Waits for everyone's earlier commits, unless the hub is away or does not say.

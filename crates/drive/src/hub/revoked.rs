@@ -14,6 +14,10 @@ impl Drive {
         self.salvage.blockless.forget_all();
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.listings.is_revoked
+    }
+
     /// Why nothing new may be changed, and nothing that is forgotten can be shown.
     pub(crate) fn revocation(&self) -> Option<&'static str> {
         self.listings.is_revoked.then_some("this workstation is revoked; save elsewhere")

@@ -37,7 +37,9 @@ mod space;
 mod streams;
 mod taking_turns;
 mod twins;
+mod unasked;
 mod unfinished;
+mod unheard;
 mod unmapping;
 mod viewers;
 mod waiting;
@@ -172,6 +174,8 @@ struct Writer {
     is_with_opener: Mutex<Option<bool>>,
     /// Samba has closed its replacement, perhaps with no client asking for that.
     answer_to_close: Mutex<Option<Arc<Answer>>>,
+    /// See [`unasked`].
+    traffic_at_write: Mutex<Option<crate::smb_answers::Traffic>>,
     /// How many handles stand for it: see [`reopening`].
     handles: Arc<AtomicUsize>,
     /// The `close` that left a mapping behind, and what Linux called its process.

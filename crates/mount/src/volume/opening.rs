@@ -263,6 +263,9 @@ impl Volume {
             self.note_inherited(&handle, writer).await;
             match writer.must_empty.swap(false, Ordering::Relaxed) {
                 true => {
+                    if writer.draft.is_shared.load(Ordering::SeqCst) {
+                        writer.draft.note_former_end(0);
+                    }
                     self.empty(writer, |drive, now| drive.truncate_at_open(now, writer.id)).await
                 }
                 false => Ok(()),
@@ -429,6 +432,7 @@ impl Writer {
             inherited: Default::default(),
             is_with_opener: Some(true).into(),
             answer_to_close: Default::default(),
+            traffic_at_write: Default::default(),
             handles: Arc::new(1.into()),
             mapper: Default::default(),
             written_back: Default::default(),

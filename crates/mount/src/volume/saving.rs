@@ -73,6 +73,7 @@ impl Volume {
         // Before the save, or `rushes sync` could send that while this waits for the disk.
         doubt_for(MAX_CLOSE_TIME);
         let mut saved = self.save(handle, |drive, now| drive.flush(now, writer.id, flush)).await;
+        self.conflict_if_unasked(handle, writer).await;
         saved = saved.and(self.save_commit_made_elsewhere(handle.node, writer).await);
         // A client that has gone hears nothing, and one that only seems to have must not hear "saved".
         let ends_failed_copy = !matches!(flush.hold, Hold::Descriptor | Hold::Unknown)
@@ -313,7 +314,8 @@ impl Volume {
             && inode.shows == Shows::Draft(draft.id)
         {
             inode.attributes.size = draft.bytes.len();
-            inode.may_end_elsewhere |= !draft.former_ends.lock().is_empty();
+            inode.may_end_elsewhere |=
+                draft.former_ends.lock().iter().any(|it| *it != draft.bytes.len());
             let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
             inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
             locked.inodes.record_shown(number);

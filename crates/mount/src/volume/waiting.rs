@@ -1,20 +1,32 @@
 //! The waits of a machine that has `--wait-for-hub`. On any other they return at once, and at most
 //! tell a gateway's other mounts what to wait for.
 
+use std::time::Instant;
+
 use fuser::{Errno, FileHandle, INodeNo};
 use rushes_drive::{Drive, NodeId, Subject};
-use rushes_workstation::{Gathered, NoNews, WaitForHub};
+use rushes_workstation::{Gathered, NoNews, NotCommitted, WaitForHub};
 
 use super::Volume;
 use crate::failure::Result;
 use crate::process::{Sender, unless_doomed};
+
+/// With an outage.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Patience {
+    Limited,
+    Endless,
+}
 
 impl Volume {
     pub async fn await_news(&self, sender: Sender) -> Result<()> {
         self.answers.look_at(sender.thread).await;
         let news =
             async { self.workstation.await_news(sender.thread).await.map_err(|NoNews| Errno::EIO) };
-        unless_doomed(sender.thread, news).await
+        let began = self.waits_for_commits().then(Instant::now);
+        let news = unless_doomed(sender.thread, news).await;
+        began.into_iter().for_each(|it| self.note_wait(it));
+        news
     }
 
     /// Carries out a request whose success tells its program that a change has been made. It succeeds
@@ -25,11 +37,31 @@ impl Volume {
         sender: Sender,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.confirmed_with(Patience::Limited, sender, request).await
+    }
+
+    pub(super) async fn confirmed_with<T>(
+        &self,
+        patience: Patience,
+        sender: Sender,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let (result, gathered) = self.workstation.gather(Box::pin(request)).await;
         if let Some(gathered) = gathered.filter(|_| result.is_ok()) {
-            let commit =
-                async { self.workstation.await_commit(&gathered).await.map_err(|_| Errno::EIO) };
-            unless_doomed(sender.thread, commit).await?;
+            let commit = async {
+                loop {
+                    match self.workstation.await_commit(&gathered).await {
+                        Err(NotCommitted::Outage) if patience == Patience::Endless => {
+                            self.workstation.sit_out_a_moment_of_outage().await;
+                        }
+                        committed => return committed.map_err(|_| Errno::EIO),
+                    }
+                }
+            };
+            let began = Instant::now();
+            let committed = unless_doomed(sender.thread, commit).await;
+            self.note_wait(began);
+            committed?;
         }
         result
     }
@@ -66,6 +98,15 @@ impl Volume {
             unless_doomed(by.thread, outage).await?;
         }
         self.vouch_for(handle.node);
+        Ok(())
+    }
+
+    /// An earlier process may have ended the lock and queued its save, or lost what was written under it.
+    pub fn vouch_for_unlock(&self, handle: FileHandle, is_resent: bool) -> Result<()> {
+        if self.waits_for_commits() && (is_resent || self.is_inherited(handle)) {
+            let node = self.handle(handle)?.node;
+            is_resent.then(|| Gathered::add(Subject::Content(node)));
+        }
         Ok(())
     }
 

@@ -47,6 +47,7 @@ impl Volume {
             });
         };
         unless_doomed(sender.thread, async {
+            self.note_traffic(&handle, writer).await;
             let _room = Some(room.await);
             let _no_saves = self.await_others_snapshots(writer).await;
             let _no_fills = Some(draft.filling.clone().read_owned().await);

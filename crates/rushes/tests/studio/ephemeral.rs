@@ -90,6 +90,66 @@ fn y1_w120_no_change_succeeds_while_the_hub_is_paused_and_each_outlives_the_disk
     by_style("p").for_each(|(_, file)| assert_eq!(desk.text(&file), "v2", "{file}"));
 }
 
+/// A shell and an exit would take EIO for success.
+#[test]
+fn y1_a_close_whose_error_nobody_would_hear_waits_out_any_outage() {
+    let (studio, desk, node) = desk_and_node_for("5m");
+    share(&desk, &node, ["p/log"]);
+    node.shell("ls p");
+    studio.go_offline(&node);
+    let start = |script: &str| {
+        Command::new("bash").args(["-c", script]).current_dir(node.path("p")).spawn().unwrap()
+    };
+    let mut tasks = [
+        "printf shell > shell",
+        "printf +v2 >> log",
+        "exec 3> closed; printf closed >&3; exec 3>&-",
+        "exec python3 -c \"import os; os.write(os.open('exit', 65), b'exit'); os._exit(0)\"",
+    ]
+    .map(start);
+    let mut killed = start("printf killed > killed");
+    assert!(!start("exec cp /etc/passwd heard").wait().unwrap().success());
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(tasks.each_mut().map(|it| it.try_wait().unwrap()), [None; 4]);
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+
+    studio.go_online(&node);
+    tasks.iter_mut().for_each(|it| assert!(it.wait().unwrap().success()));
+    studio.kill(&[&node.name]).unwrap();
+    desk.sync();
+    let texts = ["shell", "log", "closed", "exit"].map(|it| desk.text(format!("p/{it}")));
+    assert_eq!(texts, ["shell", "v1+v2", "closed", "exit"]);
+}
+
+#[test]
+fn z100_an_unlock_that_waits_for_the_hub_goes_on_waiting_through_a_restart() {
+    let (studio, desk, node) = desk_and_node_for("5m");
+    share(&desk, &node, ["p/f"]);
+    assert_eq!(node.text("p/f"), "v1");
+    let steps =
+        "import fcntl, os, sys; f = os.open('p/f', os.O_RDWR); fcntl.flock(f, fcntl.LOCK_EX)
+os.read(f, 9); os.pwrite(f, b'v2', 0); print(flush=True); input()
+fcntl.flock(f, fcntl.LOCK_UN); open(sys.argv[1], 'w'); input()";
+    let unlocked = studio.scratch().join("unlocked");
+    let mut task = Command::new("python3");
+    task.args(["-c", steps]).arg(&unlocked).current_dir(&node.mount);
+    let mut task = task.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(task.stdout.take().unwrap()).lines().next();
+    studio.kill(&["store-1"]).unwrap();
+    writeln!(task.stdin.as_mut().unwrap()).unwrap();
+    wait_until("it has saved", || node.status()["queued"] != 0);
+    node.rushes(&["restart"]);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!unlocked.exists(), "the unlock has returned");
+    studio.start(&["store-1"]).unwrap();
+    wait_until("the unlock succeeds", || unlocked.exists());
+    studio.kill(&[&node.name]).unwrap();
+    task.wait().unwrap();
+    desk.sync();
+    assert_eq!(desk.text("p/f"), "v2");
+}
+
 #[test]
 fn all_that_a_node_has_closed_outlives_its_disk() {
     let (studio, desk, node) = desk_and_node();

@@ -473,6 +473,28 @@ fn u13_w60_so_one_that_samba_never_answers_is_put_back() {
 }
 
 #[test]
+fn u13_w60_one_that_no_client_has_closed_is_never_the_version() {
+    let (gateway, studio, a, b) = Gateway::up_with(&["--wait-for-hub=saves"]);
+    share(&b, &a, ["p/g"]);
+    let settings = gateway.folder.join("smb.conf");
+    let steps = format!(
+        "ann = Client(ANN); ann.get('g'); ann.open('g', WRITE, OVERWRITE).write(b'half')
+subprocess.run(['smbcontrol', '-s', {settings:?}, 'smbd', 'close-share', 'rushes'], check=True)
+import json, time
+while json.loads(subprocess.check_output([rushes, 'status', here, '--json']))['open_files']: time.sleep(0.1)"
+    );
+    gateway.play(&a, &b, &steps);
+    // Samba has read the start of another request, and the link has then fallen silent.
+    let silent = "far = listener.accept()[0]; far.send(b'start'); client.recv(5)
+import time; time.sleep(5.5); os.close(file); os.chdir('/')";
+    assert_half_conflicts(&studio, &a, &b, silent);
+    for file in ["p/f", "p/g"] {
+        assert_eq!(both(&b, file), ["v1", "half"]);
+        assert!(!story(&b, file).contains(&"half".into()), "half of {file} has been the version");
+    }
+}
+
+#[test]
 fn known_bug_u28_a_watch_of_a_tree_hears_nothing_from_a_folder_that_was_never_listed() {
     let (gateway, _studio, a, b) = Gateway::up();
     b.shell("mkdir -p p/below; cd p/below; touch $(seq -f f%g 400)");
