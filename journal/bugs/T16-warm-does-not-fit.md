@@ -18,3 +18,13 @@ would evict each other for ever. A keeper whose disk refuses a block gives way t
 
 **Found by** an independent test of release 1. A pinned cut reported the size of its whole clips, and now reports the ranges that it takes (`scopes/survey.rs`). `admin readdress` now also looks in a store's default folder.
 Neither has a test in the repository. That `warm` says ready with one copy was not attempted again.
+
+## Short of copies
+
+**Fix.** `warm` and `status` now say how many blocks have fewer than three copies, or fewer than a smaller office has computers. The count follows later evictions and repairs, on the keepers' word unless that is too low (`scopes/watching.rs`).
+
+**Rejected.** Failing the command. Three copies are promised only as room allows, and an office that warms its whole working set has room for one.
+
+**Test.** `stores::false_comfort::t16_*`.
+
+**Cost.** In an office that is short of room, the holders of up to 2,048 blocks are asked every three seconds, where only their keepers were.

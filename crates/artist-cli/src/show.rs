@@ -165,7 +165,7 @@ pub fn pinned(kept: Kept) -> Result<()> {
 
 pub fn warmed(kept: Option<Kept>, at: Option<Timestamp>) -> Result<()> {
     let later = at.map(|at| format!("Warming starts at {}", local(at)));
-    say(kept.map(|kept| format!("In this office: {}", amount(kept))).or(later))
+    say(kept.map(|kept| format!("In this office: {}{}", amount(kept), kept.caveat())).or(later))
 }
 
 pub fn reserved(Reserved { reservation, not_ready_offline }: Reserved) -> Result<()> {

@@ -73,17 +73,38 @@ impl Swarm {
 
     /// Those of `ids` that their keepers know a copy of. It takes one message to each keeper.
     pub async fn in_office(&self, ids: impl Iterator<Item = BlockId>) -> BTreeSet<BlockId> {
+        self.listed_copies(ids).await.into_keys().collect()
+    }
+
+    /// How many copies a warmed block gets, room allowing.
+    pub fn wanted_copies(&self) -> usize {
+        let roster = self.0.office.roster();
+        roster
+            .members()
+            .iter()
+            .filter(|it| roster.keeps_for_others(it.id))
+            .take(OFFICE_COPIES)
+            .count()
+    }
+
+    /// As [`Self::in_office`], with the number of computers.
+    pub async fn listed_copies(
+        &self,
+        ids: impl Iterator<Item = BlockId>,
+    ) -> BTreeMap<BlockId, usize> {
         let (roster, mut questions) = (self.0.office.roster(), Questions::new());
         for id in ids {
             if let Some(keeper) = roster.keeper(Slot::of(id)) {
                 questions.entry(keeper.id).or_default().push(id);
             }
         }
-        let mut held = BTreeSet::new();
+        let mut held = BTreeMap::new();
         self.ask_each(questions, Request::Where, |_, ids, response| {
             let Response::Holders(lists) = response else { return };
             let listed = ids.into_iter().zip(lists).filter(|(_, holders)| !holders.is_empty());
-            held.extend(listed.map(|(id, _)| id));
+            let hosts =
+                |all: Vec<_>| BTreeSet::from_iter(all.into_iter().map(|it| roster.host(it)));
+            held.extend(listed.map(|(id, holders)| (id, hosts(holders).len())));
         })
         .await;
         held

@@ -216,7 +216,7 @@ fn scope(path: String, standing: &Standing, is_behind: bool) -> Scope {
     }
     let (ready, state) = match &standing.result {
         Some(Ok(kept)) if standing.is_current() => match standing.desks.hindrance() {
-            None => (true, format!("ready, {}", ByteSize(kept.bytes))),
+            None => (true, format!("ready, {}{}", ByteSize(kept.bytes), kept.caveat())),
             Some(hindrance) => (false, hindrance),
         },
         Some(Err(problem)) => (false, problem.clone()),

@@ -134,6 +134,26 @@ pub struct Notice {
 pub struct Kept {
     pub files: u64,
     pub bytes: u64,
+    /// If it is warmed: those with fewer than three copies, or than a smaller office has computers.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub blocks_short_of_copies: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+impl Kept {
+    /// To follow its size.
+    pub fn caveat(&self) -> String {
+        match self.blocks_short_of_copies {
+            0 => String::new(),
+            count => format!(
+                ", but the office is short of copies of {count} of its blocks, so it may not play \
+                 offline if a machine goes off; unwarm something, or start more machines"
+            ),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ pub(super) struct Holdings {
 
 impl Holdings {
     pub fn kept(&self) -> Kept {
-        Kept { files: self.names.len() as u64, bytes: self.bytes }
+        Kept { files: self.names.len() as u64, bytes: self.bytes, ..Kept::default() }
     }
 
     pub fn set(&mut self, spot: SpotId, size: u64, needs: Vec<Needed>) {

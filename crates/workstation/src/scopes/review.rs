@@ -93,6 +93,8 @@ struct Reviewer {
     holdings: Holdings,
     /// The blocks that the office lacked when it was last asked, if they are warmed.
     unwarmed: Vec<BlockId>,
+    /// And those of which it had too few copies.
+    short: HashSet<BlockId>,
     /// A check has found blocks gone, or back, so the next review looks for all.
     is_in_doubt: bool,
     /// Those that have been pinned since the whole list was written. `None` if that is due.
@@ -134,6 +136,7 @@ async fn keep_reviewing(
         ),
         holdings: Holdings::default(),
         unwarmed: Vec::new(),
+        short: HashSet::new(),
         is_in_doubt: false,
         recent_pins: None,
         keeps_old_versions: false,
@@ -152,7 +155,7 @@ async fn keep_reviewing(
         });
         if is_thorough {
             (reviewer.holdings, reviewer.recent_pins) = Default::default();
-            (reviewer.unwarmed, reviewer.checks) = Default::default();
+            (reviewer.unwarmed, reviewer.short, reviewer.checks) = Default::default();
         }
         if is_thorough || !matches!(reviewer.standing.borrow().result, Some(Ok(_))) {
             reviewer.parts.scopes.edit(owner, |followed| followed.changed = None);
@@ -213,7 +216,7 @@ async fn keep_reviewing(
 impl Reviewer {
     /// Returns when the last review's verdict may no longer hold.
     async fn watch(&mut self) {
-        let Self { parts, holdings, checks, losses, unwarmed, .. } = self;
+        let Self { parts, holdings, checks, losses, unwarmed, short, standing, .. } = self;
         let (swarm, all) = (&parts.swarm, || holdings.blocks().collect());
         let needs_any =
             |ids: HashSet<_>| !ids.is_empty() && holdings.blocks().any(|it| ids.contains(&it));
@@ -236,10 +239,22 @@ impl Reviewer {
                 () = hearing => {}
             }
         } else if unwarmed.is_empty() {
-            while !needs_any(watching::not_in_office(swarm, &checks.next(all).await).await) {}
+            while let some = checks.next(all).await
+                && let scarce = watching::scarce(swarm, &some).await
+                && !needs_any(scarce.uncopied)
+            {
+                some.iter().for_each(|id| _ = short.remove(id));
+                short.extend(scarce.short);
+                standing.send_if_modified(|it| {
+                    if let Some(Ok(kept)) = &mut it.result {
+                        kept.blocks_short_of_copies = short.len() as u64;
+                    }
+                    false
+                });
+            }
         } else {
             while let some = checks.next(|| unwarmed.clone()).await
-                && needs_any(watching::not_in_office(swarm, &some).await)
+                && needs_any(watching::scarce(swarm, &some).await.uncopied)
             {}
         }
     }
@@ -262,7 +277,8 @@ impl Reviewer {
             None => self.warm(new).await?,
         }
         self.survey.take_trouble().map_or(Ok(()), Err)?;
-        self.survey.shortfall().map_or(Ok(self.holdings.kept()), |it| Err(anyhow::Error::msg(it)))
+        let kept = Kept { blocks_short_of_copies: self.short.len() as u64, ..self.holdings.kept() };
+        self.survey.shortfall().map_or(Ok(kept), |it| Err(anyhow::Error::msg(it)))
     }
 
     async fn look_for_all(&mut self) {
@@ -273,7 +289,8 @@ impl Reviewer {
             self.holdings.doubt(|id| gone.contains(id));
         } else {
             // Nothing is pulled again for this: orders that do not fit would evict each other for ever.
-            self.unwarmed = Vec::from_iter(watching::not_in_office(swarm, blocks).await);
+            let scarce = watching::scarce(swarm, blocks).await;
+            (self.unwarmed, self.short) = (Vec::from_iter(scarce.uncopied), scarce.short);
         }
     }
 
@@ -284,7 +301,7 @@ impl Reviewer {
         let (contents, _) = self.survey.look(listings::manner(&parts, self.owner)).await?;
         match contents.is_cut_short {
             true => Err(anyhow::Error::msg(TooManyNames)),
-            false => Ok(Kept { files: 0, bytes: 0 }),
+            false => Ok(Kept::default()),
         }
     }
 
@@ -458,16 +475,22 @@ impl Reviewer {
             false => self.holdings.distinct_blocks(),
         };
         let swarm = &self.parts.swarm;
-        let mut lacking = watching::uncopied(swarm, &counted).await;
+        let mut scarce = watching::counted(swarm, &counted).await;
         for _ in 0..MAX_REWARMINGS {
-            let own = Vec::from_iter(lacking.iter().copied().filter(|id| new.contains(id)));
+            let own = Vec::from_iter(scarce.uncopied.iter().copied().filter(|id| new.contains(id)));
             if own.is_empty() || own.len() > new.len().div_ceil(REWARMED_DIVISOR) {
                 break;
             }
             // Whatever this fails to bring is counted as lacking.
             let _ = swarm.warm(&own, false).await;
-            lacking = watching::uncopied(swarm, &counted).await;
+            scarce = watching::counted(swarm, &counted).await;
         }
+        if !self.short.is_empty() {
+            self.short = self.holdings.blocks().filter(|id| self.short.contains(id)).collect();
+            counted.iter().for_each(|id| _ = self.short.remove(id));
+        }
+        self.short.extend(scarce.short);
+        let lacking = Vec::from_iter(scarce.uncopied);
         if lacking.is_empty() != self.unwarmed.is_empty() {
             self.checks = Default::default();
         }

@@ -48,15 +48,29 @@ pub(super) async fn not_here(swarm: &Swarm, ids: &[BlockId]) -> HashSet<BlockId>
     lacking
 }
 
-/// Those of `ids` that no machine of the office has. Its keepers' word that one has is taken.
-pub(super) async fn not_in_office(swarm: &Swarm, ids: &[BlockId]) -> HashSet<BlockId> {
-    let listed = swarm.in_office(ids.iter().copied()).await;
-    let unlisted = Vec::from_iter(ids.iter().copied().filter(|id| !listed.contains(id)));
-    uncopied(swarm, &unlisted).await.into_iter().collect()
+/// Blocks of which the office has fewer copies than warming makes.
+#[derive(Default)]
+pub(super) struct Scarce {
+    pub uncopied: HashSet<BlockId>,
+    /// They have one at least.
+    pub short: HashSet<BlockId>,
+}
+
+/// Their keepers' word that there are enough is taken.
+pub(super) async fn scarce(swarm: &Swarm, ids: &[BlockId]) -> Scarce {
+    let (listed, wanted) = (swarm.listed_copies(ids.iter().copied()).await, swarm.wanted_copies());
+    let doubted = ids.iter().copied().filter(|id| listed.get(id).is_none_or(|it| *it < wanted));
+    counted(swarm, &Vec::from_iter(doubted)).await
 }
 
 /// The same, on the word of the holders themselves.
-pub(super) async fn uncopied(swarm: &Swarm, ids: &[BlockId]) -> Vec<BlockId> {
-    let copies = ids.iter().zip(swarm.copies(ids).await);
-    copies.filter(|(_, count)| *count == 0).map(|(id, _)| *id).collect()
+pub(super) async fn counted(swarm: &Swarm, ids: &[BlockId]) -> Scarce {
+    let (mut scarce, wanted) = (Scarce::default(), swarm.wanted_copies());
+    for (id, count) in ids.iter().zip(swarm.copies(ids).await) {
+        match count {
+            0 => _ = scarce.uncopied.insert(*id),
+            _ => scarce.short.extend((count < wanted).then_some(*id)),
+        }
+    }
+    scarce
 }

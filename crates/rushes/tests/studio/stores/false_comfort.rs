@@ -126,6 +126,20 @@ fn warming_more_than_the_office_holds_fails_and_unsettles_what_it_evicts() {
 }
 
 #[test]
+fn t16_warm_and_status_say_when_the_office_is_short_of_copies() {
+    let spec = Spec { cache_bytes: 32 * MIB, ..Studio::spec(&[("soho", 3), ("leith", 1)]) };
+    let studio = Studio::up(&spec);
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    author.write("small/reel.mov", random_bytes(1, 2 * MIB));
+    author.write("large/reel.mov", random_bytes(2, 36 * MIB));
+    sync(&author, &desk);
+    assert!(!desk.rushes(&["warm", "small"]).contains("short"));
+    desk.rushes(&["unwarm", "small"]);
+    assert!(desk.rushes(&["warm", "large"]).contains("short of copies"));
+    wait_until("status says so too", || desk.status()["warming"].to_string().contains("short of"));
+}
+
+#[test]
 fn a_second_mount_on_one_cache_folder_is_refused() {
     let studio = Studio::with_offices(&[("soho", 2)]);
     studio.stop(&["soho-2"]).unwrap();
