@@ -88,3 +88,20 @@ fn a_desk_follows_its_studio_once_it_has_the_release_and_its_programs_only_pause
     let is_new = |it: Value| it[0].as_str().is_some_and(|it| it.starts_with(&format!("{next}.")));
     wait_until("it is listed anew", || releases_of(&a.name).is_some_and(is_new));
 }
+
+#[test]
+fn y40_a_restore_does_not_move_the_studio_to_a_release_that_is_only_installed() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (own, next) = (folder.path().join(number().to_string()), folder.path().join("next"));
+    fs::create_dir(&own).and_then(|()| symlink(RUSHES, own.join("rushes"))).unwrap();
+    make_next_release(&next);
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    studio.administer(&["hub", "backup"]).unwrap();
+    let key = crate::backup::save_recovery_key(&studio, "hub-1");
+    studio.wipe(&["hub-1"]).unwrap();
+    let mut restore = crate::backup::restore(&studio, &key, &[]);
+    let mut too_new = Command::new(next);
+    too_new.args(restore.get_args()).env(INSTALLED_VARIABLE, folder.path());
+    assert!(fail(&mut too_new).contains(&format!("Restore it with {}", own.display())));
+    succeed(restore.env(INSTALLED_VARIABLE, folder.path()));
+}
