@@ -16,3 +16,19 @@
 **Left.** A restore knows markers only by their names, and not an empty file. The console goes by the default names, and brings a marker back though a frame has failed.
 A recording comes back whole, and not as far as it had grown. A file that was moved to another folder still comes back without its history.
 Y42's needless conflict, after a colleague renames a file twice to correct its case, was not traced.
+
+## The rest of Y42
+
+**The conflict.** The hub takes a refill for a rival of a file that a colleague has moved away and back, and a correction of case looks like that. A restore names the very version that it found, so that rule now leaves it alone.
+
+**A file in another folder.** The restore trashed it there, and made a new file at its name.
+
+| Option | Verdict |
+|---|---|
+| Move each file back first | Its folder may not exist yet, and two folders' steps would race for one file |
+| Restore it where it was deleted, and then move it | That brings back the folders above it, which must go again |
+| **Fill such names last, and have the hub take the file from the trash** | Chosen. It also serves a folder that was deleted and made again |
+
+The hub does so only for the trash of the snapshot's own folder. A file that has left that folder keeps its history where it is.
+
+**Tests.** `keeping::usage::y42_t72_*` in the ledger, `console::restoring::t72_*`, and `snapshots::z49_*`.

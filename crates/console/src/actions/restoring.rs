@@ -108,7 +108,8 @@ pub async fn restore(
     let named = Vec::from_iter(renamed.iter().take(MAX_RENAMED_SHOWN).map(FileId::to_string));
     let (url, more) = (file_url(restored), renamed.len() - named.len());
     let purge = serde_urlencoded::to_string([("purge", purge)]).expect("plain data");
-    let url = format!("{url}?restored=true&renamed={}&more={more}&{purge}", named.join(","));
+    let (named, merged) = (named.join(","), file == project && restored != file);
+    let url = format!("{url}?restored=true&renamed={named}&more={more}&merged={merged}&{purge}");
     Ok(Redirect::to(&url).into_response())
 }
 
@@ -169,7 +170,13 @@ async fn renamed(visitor: &Visitor, under: FileId, were: &[Located]) -> PageResu
 }
 
 /// For the page that [`restore`] leads to, with the `renamed` and `more` of its address.
-pub async fn report(visitor: &Visitor, entry: &Entry, renamed: &str, more: u64) -> PageResult {
+pub async fn report(
+    visitor: &Visitor,
+    entry: &Entry,
+    renamed: &str,
+    more: u64,
+    is_merged: bool,
+) -> PageResult {
     let mut spares = Vec::new();
     for id in renamed.split_terminator(',').take(MAX_RENAMED_SHOWN) {
         spares.push(locate(visitor, parse_id(id)?).await?.entry);
@@ -179,6 +186,9 @@ pub async fn report(visitor: &Visitor, entry: &Entry, renamed: &str, more: u64) 
     Ok(html! {
         div.card.notice.good role="status" { div {
             p { "It has been restored." }
+            @if is_merged {
+                p { "Its files are now in the project that had taken its name. Its members, quota and retention have not come back." }
+            }
             @for it in spares { p { "A file whose name was taken came back as " (file_link(it.id, &it.name)) } }
             @if more > 0 { p { "So did " (count(more, "other file")) ", under spare names." } }
             @if !left.is_empty() {

@@ -38,6 +38,8 @@ pub struct Done {
     renamed: String,
     #[serde(default)]
     more: u64,
+    #[serde(default)]
+    merged: bool,
     purge: Option<rushes_hub_api::PurgeChange>,
     /// See [`kept_files`].
     kept: Option<u64>,
@@ -86,7 +88,7 @@ pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>)
     let (entries, links) = paging.fetch(&visitor, |from| Query::List { folder, from }).await?;
     let content = html! {
         h1 { "Projects" }
-        (usage::summary(&visitor, folder).await?)
+        (usage::summary(&visitor, folder, &Default::default()).await?)
         (Sought::default().form(folder, false))
         (usage::of_projects(&visitor, &entries).await?)
         (links)
@@ -109,6 +111,7 @@ pub async fn show(
     let Located { entry, mut path, deleted } = locate(&visitor, file).await?;
     let reserved = reservation_over(&visitor, entry.id, &path).await?;
     let earlier = earlier_files(&visitor, &entry, &path).await?;
+    let own_path = path.clone();
     path.0.pop();
     let access = Projects::default().access_to(&visitor, &entry).await?;
     let may_edit = access >= Some(Access::Editor);
@@ -117,7 +120,7 @@ pub async fn show(
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
         @if is_run_by_visitor && done.granted { p.card.notice.good role="status" { "Their access has been set." } (people::unrecorded(&visitor).await) }
-        @if done.restored && deleted.is_none() { (restoring::report(&visitor, &entry, &done.renamed, done.more).await?) }
+        @if done.restored && deleted.is_none() { (restoring::report(&visitor, &entry, &done.renamed, done.more, done.merged).await?) }
         @if let Some(purge) = done.purge { (restoring::purge_notice(purge)) }
         @if let Some(drawn) = done.kept { (kept_beside(&visitor, &entry, drawn).await) }
         @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, access, reserved)) }
@@ -136,7 +139,7 @@ pub async fn show(
             (history(&visitor, &entry, deleted.is_none(), may_edit, paging).await?)
             (earlier)
         } @else if deleted.is_none() {
-            (usage::summary(&visitor, entry.id).await?)
+            (usage::summary(&visitor, entry.id, &own_path).await?)
             (Sought::default().form(entry.id, false))
             (listing(&visitor, entry.id, paging).await?)
             @if is_run_by_visitor {

@@ -29,7 +29,11 @@ pub async fn list(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> P
         row(
             &id,
             [
-                html! { (count(invitation.uses_left.into(), &invitation.role.to_string())) },
+                html! {
+                    @if invitation.uses_left > u32::MAX / 2 { "Any number of " (invitation.role) "s" }
+                    @else { (count(invitation.uses_left.into(), &invitation.role.to_string())) }
+                    @if invitation.ephemeral.is_some() { span.badge.warn { "ephemeral" } }
+                },
                 html! { bdi { (invitation.office.as_deref().unwrap_or_default()) } },
                 html! {
                     bdi { (invitation.user.as_deref().unwrap_or_default()) }

@@ -2,7 +2,9 @@
 
 use futures::future::try_join_all;
 use maud::{Markup, html};
-use rushes_ledger::{Entry, FileId, FolderUsage, Position, Query, Quota, Time, Usage, UsageReport};
+use rushes_ledger::{
+    DrivePath, Entry, FileId, FolderUsage, Position, Query, Quota, Time, Usage, UsageReport,
+};
 
 use crate::error::PageResult;
 use crate::sessions::Visitor;
@@ -14,14 +16,15 @@ pub async fn of_each(visitor: &Visitor, entries: &[Entry]) -> PageResult<Vec<Usa
     Ok(try_join_all(asked).await?)
 }
 
-pub async fn summary(visitor: &Visitor, folder: FileId) -> PageResult {
-    let UsageReport { usage, quota, mut growth, is_complete, .. } =
+pub async fn summary(visitor: &Visitor, folder: FileId, path: &DrivePath) -> PageResult {
+    let UsageReport { mut usage, quota, mut growth, is_complete, .. } =
         visitor.hub.usage(folder, Position::default()).await?;
     if !is_complete {
         let text = "The hub is counting its files after an upgrade, so sizes are still too small.";
         return Ok(html! { p.card.notice.warn { (text) } });
     }
     growth.record(now(), usage);
+    visitor.hub.usage_of_former(path).await?.into_iter().for_each(|it| usage += it.usage);
     let figure = |tint: &str, label: &str, size: u64, note: &str| {
         html! { div { span class={ "key " (tint) } { (label) } strong { (bytes(size)) } span.dim { (note) } } }
     };
@@ -48,10 +51,16 @@ pub async fn summary(visitor: &Visitor, folder: FileId) -> PageResult {
 }
 
 pub async fn of_projects(visitor: &Visitor, entries: &[Entry]) -> PageResult {
-    let rows = entries.iter().zip(of_each(visitor, entries).await?).map(|(entry, report)| {
+    let paths = Vec::from_iter(entries.iter().map(|it| DrivePath(vec![it.name.clone()])));
+    let formers = try_join_all(paths.iter().map(|it| visitor.hub.usage_of_former(it))).await?;
+    let reports = of_each(visitor, entries).await?.into_iter().zip(formers);
+    let rows = entries.iter().zip(reports).map(|(entry, (report, formers))| {
+        // What was restored from a deleted namesake is no growth. One that has anything left has its own row.
+        let emptied = formers.iter().filter(|it| it.usage.all_bytes() == 0);
+        let growth = weeks_growth(emptied.chain([&report]));
         let Usage { files, current_bytes, history_bytes, trash_bytes, .. } = report.usage;
         let sizes = [current_bytes, history_bytes, trash_bytes].map(bytes);
-        let figures = [number(files)].into_iter().chain(sizes).chain([weeks_growth(&report)]);
+        let figures = [number(files)].into_iter().chain(sizes).chain([growth]);
         let name = html! {
             (file_link(entry.id, &entry.name))
             @if entry.is_conflicted() { span.badge.bad { "conflict" } }
@@ -72,7 +81,7 @@ pub async fn of_deleted_projects(visitor: &Visitor) -> PageResult {
     all.retain(|it| it.is_deleted && it.usage.all_bytes() > 0);
     let reports = try_join_all(all.iter().map(|it| visitor.hub.usage(it.id, Position::default())));
     let rows = all.iter().zip(reports.await?).map(|(it, report)| {
-        let (size, growth) = (bytes(it.usage.all_bytes()), weeks_growth(&report));
+        let (size, growth) = (bytes(it.usage.all_bytes()), weeks_growth([&report]));
         row(it.id, [file_link(it.id, &it.name), html! { (size) }, html! { (growth) }])
     });
     Ok(
@@ -81,9 +90,11 @@ pub async fn of_deleted_projects(visitor: &Visitor) -> PageResult {
 }
 
 /// With history and the trash, as those fill the bucket too.
-fn weeks_growth(report: &UsageReport) -> String {
-    let Some((_, then)) = report.growth.a_week_before(now()) else { return String::new() };
-    let (then, now) = (then.all_bytes(), report.usage.all_bytes());
+fn weeks_growth<'a>(reports: impl IntoIterator<Item = &'a UsageReport>) -> String {
+    let ends = |it: &UsageReport| Some((it.growth.a_week_before(now())?.1, it.usage));
+    let sum = reports.into_iter().filter_map(ends).reduce(|a, b| (a.0 + b.0, a.1 + b.1));
+    let Some((then, now)) = sum else { return String::new() };
+    let (then, now) = (then.all_bytes(), now.all_bytes());
     format!("{}{}", if now < then { '−' } else { '+' }, bytes(now.abs_diff(then)))
 }
 

@@ -276,6 +276,23 @@ impl HubClient {
         }
     }
 
+    /// Of the deleted folders that have had this path. Their files are in the trash of the one that has it now.
+    pub async fn usage_of_former(
+        &self,
+        path: &rushes_ledger::DrivePath,
+    ) -> Result<Vec<UsageReport>, HubError> {
+        let occupants = self.query_pages(usize::MAX, |_| Query::Occupants(path.clone())).await;
+        let all: Vec<rushes_ledger::Located> = match occupants {
+            Err(HubError::Refused(_)) => Vec::new(),
+            all => all?,
+        };
+        let mut reports = Vec::new();
+        for former in all.iter().filter(|it| it.deleted.is_some() && it.entry.is_folder()) {
+            reports.push(self.usage(former.entry.id, Position::default()).await?);
+        }
+        Ok(reports)
+    }
+
     /// A machine that revokes itself is shut out before the answer comes, which is answer enough.
     pub async fn revoke(&self, machine: MachineId) -> Result<(), HubError> {
         match self.manage(Action::Revoke(machine)).await {

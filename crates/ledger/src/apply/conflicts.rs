@@ -127,6 +127,7 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale);
         }
 
+        let mut copied = Vec::new();
         let choice = match keep {
             Keep::Current => "the current version".to_owned(),
             Keep::Side(side) => {
@@ -142,6 +143,8 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Keep::Both(kept) => {
                 self.keep_beside(op, &old, &covered, kept)?;
+                let number = |op| Some(covered.iter().find(|it| it.op == op)?.version);
+                copied.extend(kept.iter().filter_map(|it| Some((number(it.side)?, it.file))));
                 "both".to_owned()
             }
         };
@@ -154,6 +157,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if let Some(side) = covered.iter().find(|it| *keep == Keep::Side(it.op)) {
             self.count_once(side.op, stored.entry.id, side.version);
+        }
+        for (number, copy) in copied {
+            self.count_elsewhere(crate::VersionId(stored.entry.id, number), copy);
         }
         let detail = format!("{}: kept {choice}", self.path(&stored.entry));
         self.audit_path(&op.caller.author, "resolve", detail, stored.entry.id);

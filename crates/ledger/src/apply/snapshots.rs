@@ -6,7 +6,7 @@ use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_SNAPSHOTS};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::{is_frozen, is_purged, project_of_snapshot};
-use crate::tree::Tree;
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, Audience, Cursor, FileId, FrozenRow, Name, News, Put, Refusal, Rules, Snapshot,
     SnapshotState, SnapshotStep, TablesMut, Time, VersionId, keys,
@@ -114,6 +114,17 @@ impl<T: TablesMut> Step<'_, T> {
         let state = if is_last { SnapshotState::Ready } else { filling };
         self.set_state(Snapshot { time, ..snapshot }, state);
         Ok(())
+    }
+
+    /// The file of the version that `put` restores, if it is in the trash of the snapshot's folder.
+    /// It comes back itself, with its history, under whatever name it was deleted.
+    pub(super) fn frozen_in_trash(&self, caller: &Caller, put: &Put) -> Option<Stored> {
+        let (id, VersionId(file, _)) = put.frozen.filter(|_| self.rules >= Rules::Ninth)?;
+        let scope = self.tables.row::<Snapshot>(&keys::snapshot(id))?.scope;
+        let stored = self.tables.stored(file).filter(|it| it.entry.id == file && !it.is_live())?;
+        let is_inside = self.tables.lineage(stored.entry.parent).ids.contains(&scope);
+        (is_inside && stored.merged_into.is_none() && self.is_from_snapshot(caller, put))
+            .then_some(stored)
     }
 
     /// Whether the content is in a snapshot that the caller may see, and so has not expired.

@@ -13,12 +13,15 @@ use crate::tally::{Tally, census};
 use crate::tree::{FileRow, Stored, Tree};
 use crate::{
     Audience, Content, Cursor, FileId, Growth, NameSketch, News, OpId, Refusal, Rules, TablesMut,
-    Time, Usage, Version, keys,
+    Time, Usage, Version, VersionId, keys,
 };
 
 const SAMPLE_INTERVAL_MS: u64 = 60_000;
 /// Commits wait behind each step.
 const FILES_PER_CENSUS_STEP: usize = 1024;
+
+/// In a row of [`keys::repeats`]: the bytes that are left are counted in another file.
+const ELSEWHERE: u64 = 1 << 63;
 
 /// What a folder's row does not have yet.
 #[derive(Default)]
@@ -64,9 +67,32 @@ impl<T: TablesMut> Step<'_, T> {
         (new.op == op && new.number != earlier.number && new.content == earlier.content)
             .then_some(())?;
         let key = keys::repeats(file, new.content.as_ref()?.blocks()?.root);
-        self.tables.put_row(&key, &(self.tables.row(&key).unwrap_or(0) + 1u64));
+        let repeats: u64 = self.tables.row(&key).unwrap_or(0);
+        self.tables.put_row(&key, &((repeats & !ELSEWHERE) + 1));
+        // Otherwise both files show it now, and it counts in each.
+        if repeats & ELSEWHERE == 0 {
+            let mut stored = old.clone();
+            stored.let_go(&new);
+            self.rewrite(&old, &stored);
+        }
+        Some(())
+    }
+
+    /// `copy` has been given an old version of another file, and takes its bytes over.
+    pub(super) fn count_elsewhere(&mut self, source: VersionId, copy: FileId) -> Option<()> {
+        let old = self.tables.stored(source.0).filter(|_| self.rules >= Rules::Ninth)?;
+        let copy = self.tables.stored(copy).filter(|it| it.entry.id != old.entry.id)?;
+        old.kept_bytes.and(copy.kept_bytes)?;
+        let version = self.tables.version(source.0, source.1).filter(|it| it.kept_bytes() > 0)?;
+        let content = version.content.as_ref().filter(|it| **it == copy.entry.content)?;
+        let key = keys::repeats(old.entry.id, content.blocks()?.root);
+        let repeats: u64 = self.tables.row(&key).unwrap_or(0);
+        let is_shown = old.is_live() && old.entry.content == *content;
+        let is_near = self.project(&old.entry) == self.project(&copy.entry);
+        (is_near && !is_shown && repeats & ELSEWHERE == 0).then_some(())?;
+        self.tables.put_row(&key, &(repeats | ELSEWHERE));
         let mut stored = old.clone();
-        stored.let_go(&new);
+        stored.let_go(&version);
         self.rewrite(&old, &stored);
         Some(())
     }
@@ -78,7 +104,7 @@ impl<T: TablesMut> Step<'_, T> {
         let key = keys::repeats(stored.entry.id, blocks.root);
         match self.tables.row::<u64>(&key) {
             None => stored.let_go(version),
-            Some(1) => self.tables.delete(&key),
+            Some(1 | ELSEWHERE) => self.tables.delete(&key),
             Some(count) => self.tables.put_row(&key, &(count - 1)),
         }
     }

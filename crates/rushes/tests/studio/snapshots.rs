@@ -263,3 +263,23 @@ fn z41_z48_y42_a_restore_marks_last_and_keeps_recordings_and_renamed_histories()
     }
     assert!(it.a.read("film/ingest/take.ts") == b"first, second");
 }
+
+#[test]
+fn z49_a_restore_of_an_earlier_files_expired_version_changes_nothing() {
+    let it = Years::up(|spec| spec);
+    it.a.write("film/cut", "first");
+    it.a.write("film/next", "second");
+    for step in ["true", "rm film/cut", "mv film/next film/cut"] {
+        it.a.sync();
+        it.a.shell(step);
+    }
+    it.a.sync();
+    it.admin(&["retain", "film", "--versions", "7d", "--trash", "7d"]);
+    it.pass(30, &[]);
+    it.admin(&["collect"]);
+    let earlier = &it.a.history("film/cut")[0]["earlier"][0];
+    assert_eq!(earlier["kind"], "expired");
+    it.a.rushes_fails(&["restore", "film/cut", &format!("--version={}", earlier["version"])]);
+    it.a.sync();
+    assert_eq!(it.a.text("film/cut"), "second");
+}

@@ -1,8 +1,10 @@
 //! `rushes restore --snapshot`: makes each name hold what it holds in the snapshot.
 //!
 //! A file that is still at its name, or in the trash there, gets its old version back. What has
-//! been renamed within its folder gets its name back. A file that has been moved elsewhere stays
-//! there, and its name gets a new file with the same blocks. Markers go first, and come back last.
+//! been renamed within its folder gets its name back. Other empty names are filled once all that is
+//! out of place has gone to the trash, from which the hub then takes their files. A file that has left
+//! the snapshot's folder stays there, and its name gets a new one with the same blocks. Markers go
+//! first, and come back last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +37,8 @@ struct Thaw<'a> {
     trashed: BTreeMap<FileId, Spot>,
     turns: Semaphore,
     results: Mutex<BTreeMap<DrivePath, Result<Option<u64>>>>,
+    /// The files that it has at names that are empty, and that are not in the trash there.
+    strays: Mutex<Vec<(Folder, Wanted)>>,
     /// The markers that the snapshot has, by folder, from the top down.
     markers: Mutex<Vec<(Folder, Wanted)>>,
 }
@@ -106,13 +110,14 @@ pub(super) async fn restore(context: &Context<'_>, snapshot: Snapshot) -> Result
     context.report("comparing it with the snapshot");
     let (turns, results) = (Semaphore::new(FOLDERS_AT_ONCE), Mutex::new(results));
     let began = context.parts.local.with_drive(|drive, _| drive.new_op_id());
-    let thaw =
-        Thaw { context, snapshot: id, began, trashed, turns, results, markers: Mutex::default() };
+    let (strays, markers) = Default::default();
+    let thaw = Thaw { context, snapshot: id, began, trashed, turns, results, strays, markers };
     let mut level = vec![Folder { id: folder, path, frozen: Some(top), way: way.to_vec() }];
     while !level.is_empty() {
         level =
             thaw.each(Vec::from_iter(level.iter().map(|it| (it, thaw.folder(it).boxed())))).await;
     }
+    thaw.fetch_strays().await;
     thaw.mark().await;
     let describe = |(path, result): (_, Result<_>)| {
         let version = super::of_file(result, &path, "restored")?;
@@ -144,7 +149,17 @@ impl Thaw<'_> {
         self.empty(folder.subfolders(&present, &wanted, false)).await;
         let mut markers = wanted.clone();
         markers.retain(|_, it| folder_of(it).is_none() && self.is_marker(folder, &it.name));
-        let present = self.settle(folder, present, &wanted, |it| !markers.contains_key(it)).await?;
+        let is_stray = |(key, it): &(&NameKey, &FrozenEntry)| {
+            let is_empty = !present.contains_key(key) && !markers.contains_key(key);
+            is_empty && matches!(it.body, FrozenBody::File(..)) && !self.is_in_trash(folder.id, it)
+        };
+        let strays = wanted.iter().filter(is_stray).map(|(key, it)| (key.clone(), it.clone()));
+        let strays = Wanted::from_iter(strays);
+        let is_due = |it: &NameKey| !markers.contains_key(it) && !strays.contains_key(it);
+        let present = self.settle(folder, present, &wanted, is_due).await?;
+        if !strays.is_empty() {
+            self.strays.lock().push((folder.clone(), strays));
+        }
         if !markers.is_empty() {
             self.markers.lock().push((folder.clone(), markers));
         }
@@ -162,6 +177,19 @@ impl Thaw<'_> {
         };
         let going = BTreeSet::from_iter(present.iter().filter(goes).map(|it| it.0.clone()));
         self.settle(folder, present, wanted, |it| going.contains(it)).await
+    }
+
+    async fn fetch_strays(&self) {
+        let all = std::mem::take(&mut *self.strays.lock());
+        let visits = all.iter().map(|(folder, wanted)| {
+            let fetching = async move {
+                let present = self.list(folder.id).await?;
+                self.settle(folder, present, wanted, |it| wanted.contains_key(it)).await?;
+                Ok(Vec::new())
+            };
+            (folder, fetching.boxed())
+        });
+        self.each(Vec::from_iter(visits)).await;
     }
 
     async fn mark(&self) {
@@ -355,11 +383,16 @@ impl Thaw<'_> {
 
     fn filling(&self, folder: FileId, wanted: &FrozenEntry) -> Option<Change> {
         let (VersionId(file, version), name) = (wanted.version?, wanted.name.clone());
-        let place = Place { folder, name };
-        match self.trashed.get(&file) == Some(&place.spot()) {
+        match self.is_in_trash(folder, wanted) {
             true => Some(Change::Restore { file, version, base: None }),
-            false => self.copy(wanted, place, Base::Nothing),
+            false => self.copy(wanted, Place { folder, name }, Base::Nothing),
         }
+    }
+
+    /// At its own name.
+    fn is_in_trash(&self, folder: FileId, wanted: &FrozenEntry) -> bool {
+        let spot = Place { folder, name: wanted.name.clone() }.spot();
+        wanted.version.is_some_and(|it| self.trashed.get(&it.0) == Some(&spot))
     }
 
     fn copy(&self, wanted: &FrozenEntry, place: Place, base: Base) -> Option<Change> {

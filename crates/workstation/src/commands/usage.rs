@@ -14,7 +14,11 @@ const CENSUS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) async fn usage(context: &Context<'_>) -> Result<(UsageReport, Vec<FolderUsage>)> {
     sync::settle(context).await;
     let folder = context.file_or_deleted().await?;
-    let report = once_counted(context, folder).await?;
+    let mut report = once_counted(context, folder).await?;
+    if context.stat(&context.path).await?.is_some_and(|(it, _)| it.is_folder()) {
+        let former = context.parts.hub.usage_of_former(&context.path).await?;
+        former.into_iter().for_each(|it| report.usage += it.usage);
+    }
     Ok((report, ask::pages(context.parts, |from| Query::Subfolders { folder, from }).await?))
 }
 

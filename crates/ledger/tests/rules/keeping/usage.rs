@@ -9,6 +9,16 @@ use rushes_ledger::tree::{Stored, Tree};
 use super::*;
 
 impl Studio {
+    /// Whether another file has been given that content, and has not been forgotten since.
+    fn has_copy(&self, file: FileId, root: rushes_format::BlockId) -> bool {
+        let ids = self.tables.keys().filter_map(|key| key.strip_prefix(keys::FILES));
+        let others = ids.map(|id| FileId(id.try_into().unwrap())).filter(|id| *id != file);
+        others.flat_map(|id| self.tables.all::<Version>(&keys::histories(id))).any(|it| {
+            it.expired.is_some()
+                || it.content.and_then(|it| it.blocks()).is_some_and(|it| it.root == root)
+        })
+    }
+
     fn usage(&self, asker: MachineId, id: FileId) -> UsageReport {
         let Ok(Answer::Usage(report)) = self.ask(asker, Query::Usage(id)) else { panic!("{id:?}") };
         report
@@ -46,13 +56,17 @@ impl Studio {
                 Vec::from_iter(history.iter().filter(|it| it.expired.is_none()).cloned());
             // Of the versions that share a content, the current one is the last to go uncounted.
             versions.sort_by_key(|it| it.number == entry.version);
-            let mut repeats = BTreeMap::new();
+            let (mut repeats, mut lent) = (BTreeMap::new(), BTreeMap::new());
             for version in versions {
                 let Some(blocks) = version.content.and_then(|it| it.blocks()) else { continue };
-                let recorded = || self.tables.row(&keys::repeats(entry.id, blocks.root));
-                let left = repeats.entry(blocks.root).or_insert_with(|| recorded().unwrap_or(0i64));
+                let row = self.tables.row(&keys::repeats(entry.id, blocks.root)).unwrap_or(0u64);
+                // Its top bit says that another file has taken one version's bytes over.
+                let (recorded, taken_over) = ((row << 1 >> 1) as i64, (row >> 63) as i64);
+                assert!(taken_over == 0 || self.has_copy(entry.id, blocks.root), "case {case}");
+                lent.insert(blocks.root, taken_over);
+                let left = repeats.entry(blocks.root).or_insert(recorded + taken_over);
                 assert!(
-                    *left <= brought_back(blocks.root) as i64,
+                    *left - taken_over <= brought_back(blocks.root) as i64,
                     "case {case}: a save is uncounted"
                 );
                 *left -= 1;
@@ -63,7 +77,10 @@ impl Studio {
                     None => &mut own.history_bytes,
                 } += blocks.size;
             }
-            assert!(repeats.values().all(|left| *left < 0), "case {case}: a content is uncounted");
+            assert!(
+                repeats.iter().all(|(root, left)| *left < lent[root]),
+                "case {case}: a content is uncounted"
+            );
             let lineage = self.tables.lineage(entry.parent);
             if deleted.is_none() && entry.has_version() {
                 *if entry.is_folder() { &mut own.folders } else { &mut own.files } += 1;
@@ -315,6 +332,53 @@ fn t72_what_is_brought_back_counts_once_until_its_last_version_expires() {
     studio.pass(8, &[]);
     studio.run_round();
     assert_eq!(all_bytes(&studio), 120, "the snapshot has one");
+    studio.assert_recount_agrees(0);
+}
+
+#[test]
+fn t72_a_side_that_is_kept_beside_its_file_counts_once() {
+    let (mut studio, v1) = retaining();
+    let all_bytes = |it: &Studio| it.usage(HUB, it.project).usage.all_bytes();
+    studio.commit(A, save_of(&v1, 20));
+    let file = studio.conflict(B, save_of(&v1, 100));
+    let (side, name) = (&file.sides[0], Name::new("beside").unwrap());
+    let kept = KeptSide { side: side.op, file: studio.new_id(), name };
+    let file = studio.commit(A, resolve_of(&file, Keep::Both(vec![kept])));
+    assert_eq!(all_bytes(&studio), 121);
+    studio.assert_recount_agrees(0);
+    let base = Some(file.made_by);
+    studio.commit(A, Change::Restore { file: v1.id, version: side.version, base });
+    assert_eq!(all_bytes(&studio), 221, "both files show it");
+    studio.pass(8, &[]);
+    studio.run_round();
+    assert_eq!(all_bytes(&studio), 200);
+    studio.assert_recount_agrees(1);
+}
+
+#[test]
+fn y42_t72_a_snapshots_file_comes_back_from_any_trash_and_over_any_file_and_counts_once() {
+    let (mut studio, v1) = retaining();
+    let all_bytes = |it: &Studio| it.usage(HUB, it.project).usage.all_bytes();
+    let v2 = studio.commit(A, save_of(&v1, 20));
+    studio.take_snapshot(1, studio.project);
+    studio.do_chores();
+    let frozen = Some((1, VersionId(v1.id, 2)));
+    let elsewhere = studio.folder(A, studio.project, "elsewhere");
+    let moved = studio.commit(A, rename_of(&v2, elsewhere.id, "moved"));
+    studio.commit(A, delete_of(&moved));
+    let creation = Put { frozen, ..studio.creation(studio.project, &v1.name.to_string(), 20) };
+    let back = studio.commit(A, creation);
+    assert_eq!((back.id, back.place(), all_bytes(&studio)), (v1.id, v1.place(), 21));
+
+    // A colleague gives another file that name, and then corrects its case.
+    studio.commit(A, delete_of(&back));
+    let mut other = studio.create(A, studio.project, "draft", 200);
+    for name in [v1.name.to_string(), v1.name.to_string().to_uppercase()] {
+        other = studio.commit(B, rename_of(&other, studio.project, &name));
+    }
+    let base = Base::RefilledUnread(other.made_by);
+    studio.commit(A, Put { frozen, base, ..save_of(&other, 20) });
+    assert_eq!(all_bytes(&studio), 221);
     studio.assert_recount_agrees(0);
 }
 

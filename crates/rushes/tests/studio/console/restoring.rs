@@ -293,3 +293,35 @@ fn x7_a_restore_that_is_refused_in_part_says_what_came_back_and_what_did_not() {
     a.sync();
     assert_eq!(names_in(a.path("film/shot")), ["f1.exr", "held"]);
 }
+
+#[test]
+fn t72_no_kind_of_restore_counts_as_growth_and_a_remade_folder_shows_its_trash() {
+    let visit = Visit::start();
+    let Visit { a, .. } = &visit;
+    a.shell("mkdir -p film/out; head -c 3000 /dev/urandom > film/out/a; head -c 5000 /dev/urandom > film/b");
+    a.rushes(&["snapshot", "film", "--name", "lock"]);
+    visit.sign_in_from("hub-1");
+    let change = |script: &str| script.split(';').for_each(|it| _ = (a.shell(it), a.sync()));
+    for script in
+        ["rm -r film/out; mkdir film/out", "mv film/out/a film", "rm film/b; touch film/b"]
+    {
+        change(script);
+        a.rushes(&["restore", "film", "--snapshot", "lock"]);
+        visit.open("/files", "film\t2\t8.0 kB\t0 B\t0 B\t+8.0 kB");
+    }
+    assert_eq!(a.history("film/out/a").iter().filter(|it| it["kind"] == "deleted").count(), 2);
+
+    change("rm -r film; mkdir film");
+    let usage: Value = serde_json::from_str(&a.rushes(&["usage", "film", "--json"])).unwrap();
+    assert_eq!(usage["trash_bytes"], 8000);
+    visit.open("/files", "Deleted projects");
+    let deleted = visit.evaluate("[...document.querySelectorAll('td a')].pop().pathname").unwrap();
+    visit.open(deleted.as_str().unwrap(), "Deleted by");
+    visit.click("Restore");
+    visit.wait_for_text("quota and retention have not come back");
+    visit.open("/files", "film\t2\t8.0 kB\t0 B\t0 B\t+8.0 kB");
+    change("rm -r film/out; mkdir film/out");
+    visit.open("/files/0/find?name=out", "/film/out");
+    visit.click("/film/out");
+    visit.wait_for_text("Trash\n3.0 kB");
+}
