@@ -45,7 +45,7 @@ pub(crate) struct Distances {
 }
 
 /// By the usual size of a subnet. A larger one is judged in parts.
-fn network_of(address: IpAddr) -> IpAddr {
+pub fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() >> 8 << 8).into(),
         IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),

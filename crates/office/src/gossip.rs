@@ -55,6 +55,7 @@ struct Gossip {
     roster: watch::Sender<Arc<Roster>>,
     roster_is_stale: bool,
     roster_due: Instant,
+    absentees: watch::Sender<Vec<(MachineId, SocketAddr)>>,
     enrolled: watch::Receiver<Enrolled>,
     peers_file: PathBuf,
     remembered: BTreeMap<MachineId, SocketAddr>,
@@ -93,6 +94,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         roster,
         roster_is_stale: false,
         roster_due: Instant::now(),
+        absentees: watch::Sender::default(),
         enrolled,
         remembered: remembered::load(&config.peers_file).into_iter().collect(),
         remembered_is_unsaved: false,
@@ -100,7 +102,8 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         saving: None,
     };
     let remembered_others = gossip.remembered.keys().any(|other| *other != id);
-    let strangers = gossip.strangers.clone();
+    let (strangers, absentees) = (gossip.strangers.clone(), gossip.absentees.subscribe());
+    gossip.publish_absentees();
     std::thread::Builder::new()
         .name("gossip".into())
         .spawn(move || runtime.block_on(gossip.run(command_receiver)))?;
@@ -111,6 +114,7 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         enrolled: enrolled_sender,
         commands,
         remembered_others,
+        absentees,
         strangers,
     })
 }
@@ -305,7 +309,7 @@ impl Gossip {
         let old = self.roster.borrow().clone();
         let suspects = self.membership.suspects().filter(|id| !far.contains(id)).collect();
         if members == old.members() && suspects == *old.suspects() && far.len() == old.far_count() {
-            return;
+            return self.publish_absentees();
         }
         metrics::gauge!("rushes_office_members").set(members.len() as f64);
         let roster =
@@ -314,6 +318,13 @@ impl Gossip {
         self.nearness.keep_only(|id| roster.member(id).is_some());
         self.roster.send_replace(roster);
         self.roster_due = Instant::now() + MIN_ROSTER_GAP;
+        self.publish_absentees();
+    }
+
+    fn publish_absentees(&self) {
+        let me = self.membership.me().id;
+        let is_absent = |(id, _): &(MachineId, _)| *id != me && !self.addresses.contains_key(id);
+        self.absentees.send_replace(self.contacts().into_iter().filter(is_absent).collect());
     }
 
     fn remember(&mut self, roster: &Roster) {
@@ -334,11 +345,15 @@ impl Gossip {
     }
 
     fn refresh_contacts(&mut self) {
+        self.membership.handle_contacts(self.contacts());
+    }
+
+    fn contacts(&self) -> Vec<(MachineId, SocketAddr)> {
         let enrolled = self.enrolled.borrow();
         let mut contacts = self.remembered.clone();
         contacts.extend(enrolled.addresses.iter().copied());
         contacts.retain(|id, _| !enrolled.revoked.contains(id));
-        self.membership.handle_contacts(contacts.into_iter().collect());
+        contacts.into_iter().collect()
     }
 
     /// On another thread, one write at a time, because a stalled disk must not stop the answers.

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use rushes_format::{DiskId, MachineId};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use distance::network_of;
 pub use host::{SIMULATED_PREFIX, guest, host_disks, is_guest, is_simulated, is_virtual};
 pub use nearness::{Switch, Switches};
 pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
@@ -81,6 +82,7 @@ pub struct Office {
     enrolled: watch::Sender<Enrolled>,
     commands: mpsc::Sender<Command>,
     remembered_others: bool,
+    absentees: watch::Receiver<Vec<(MachineId, SocketAddr)>>,
     strangers: watch::Sender<BTreeSet<SocketAddr>>,
 }
 
@@ -170,6 +172,12 @@ impl Office {
     pub fn knows_of_others(&self) -> bool {
         self.remembered_others
             || self.enrolled.borrow().addresses.iter().any(|(id, _)| *id != self.id)
+    }
+
+    /// The machines that may be in the office and that gossip does not show, each with its last address.
+    /// One leaves this only after it has joined the roster.
+    pub fn absentees(&self) -> Vec<(MachineId, SocketAddr)> {
+        self.absentees.borrow().clone()
     }
 
     /// Asks at once who is here, for a machine that has been away.

@@ -221,6 +221,11 @@ impl Drop for Shared {
     }
 }
 
+/// Whether anything listens there, which its kernel says even if it is frozen.
+pub async fn knock(address: SocketAddr, identity: &Identity) -> bool {
+    Socket::connect(address, identity.source_ip()).await.is_ok()
+}
+
 async fn dial<P: Protocol>(
     address: impl Display,
     settings: Arc<ClientConfig>,

@@ -4,6 +4,7 @@ mod desks;
 
 use std::fs::{self, File};
 use std::sync::Barrier;
+use std::time::Duration;
 use std::{io, thread};
 
 use serde_json::json;
@@ -139,6 +140,45 @@ fn a_lock_has_one_holder_and_an_edited_bin_stays_with_its_editor() {
     lock(bob).unwrap();
     assert_eq!(bob.text("p/bin.avb"), "ann");
     assert_no_conflicts(&[ann, bob]);
+}
+
+/// By then an absent desk is no longer awaited, and roll calls are at their slowest.
+const GOSSIP_SETTLING_TIME: Duration = Duration::from_secs(5);
+
+#[test]
+fn y30_a_desk_that_has_just_started_hears_of_a_holder_that_joined_while_it_was_off() {
+    let studio = Studio::with_offices(&[("soho", 2)]);
+    let [ann, cy] = ["soho-1", "soho-2"].map(|it| studio.workstation(it));
+    ann.write("p/bin.avb", "v1");
+    ann.sync();
+    studio.stop(&[&ann.name]).unwrap();
+    let newcomer = studio.add(Role::Workstation, Some("soho")).unwrap();
+    studio.start(&[&newcomer.name]).unwrap();
+    let bob = studio.workstation(&newcomer.name);
+    bob.read("p/bin.avb");
+    bob.wait_for_status("colleagues", json!([cy.name]));
+    studio.stop(&[&cy.name]).unwrap();
+    studio.kill(&["hub-1"]).unwrap();
+    bob.wait_for_status("online", false);
+    lock(&bob).unwrap();
+    thread::sleep(GOSSIP_SETTLING_TIME);
+
+    studio.start(&[&ann.name]).unwrap();
+    assert_eq!(errno(lock(&ann)), libc::EEXIST);
+}
+
+#[test]
+fn y30_a_desk_whose_cable_is_just_back_asks_those_that_gossip_had_dropped() {
+    let (studio, [ann, bob, cy]) = cut_office();
+    studio.keep_apart(&ann.name, &[&bob.name, &cy.name]).unwrap();
+    ann.wait_for_status("office_machines", 1);
+    ann.wait_for_status("colleagues", json!([]));
+    bob.wait_for_status("office_machines", 2);
+    lock(&bob).unwrap();
+    thread::sleep(GOSSIP_SETTLING_TIME);
+
+    studio.mend_link(&ann.name).unwrap();
+    assert_eq!(errno(lock(&ann)), libc::EEXIST);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! to be asked and answered about locks. It is never enough to read anything.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use parking_lot::Mutex;
 use rushes_drive::Drive;
@@ -77,6 +78,17 @@ pub(super) fn review(parts: &Parts, anew: &[MachineId]) {
             standings.get(id).unwrap_or(&nobody).tell(drive, *id, list);
         }
     });
+}
+
+/// They are in reach, which [`review`] may have yet to hear.
+pub(super) fn meet(parts: &Parts, machines: impl IntoIterator<Item = MachineId>) {
+    let State { standings, list } = &mut *parts.colleagues.cards.0.lock();
+    for id in machines {
+        if let Entry::Vacant(entry) = standings.entry(id) {
+            let standing = entry.insert(Standing::default());
+            parts.local.with_drive(|drive, _| standing.tell(drive, id, list));
+        }
+    }
 }
 
 pub(super) fn is_introduced(parts: &Parts, id: MachineId) -> bool {

@@ -45,12 +45,10 @@ pub(super) async fn run(parts: Arc<Parts>) {
         let now_has = list.desks.get(&parts.member.id).cloned();
         let has_other_rights =
             std::mem::replace(&mut rights, now_has).is_some_and(|it| Some(it) != rights);
-        let is_presuming = colleagues.links.presumed().is_some();
         let has_grace = colleagues.links.note_roster(&last_roster, &roster);
         last_roster = roster.clone();
-        let in_reach = links::to_ask(&parts);
+        links::tell_reach(&parts);
         let must_greet = parts.local.with_drive(|drive, _| {
-            drive.set_colleagues_in_reach(in_reach);
             let doubted = met.keys().filter(|id| has_other_rights || anew.contains(id));
             doubted.for_each(|id| drive.handle_greeting(*id));
             drive.must_greet()
@@ -67,7 +65,6 @@ pub(super) async fn run(parts: Arc<Parts>) {
         tokio::select! {
             changed = rosters.changed() => if changed.is_err() { return },
             _ = lists.changed() => {}
-            () = sleep(links::MEETING_TIME), if is_presuming => {}
             () = sleep(links::GRACE), if has_grace => {}
             _ = states.changed() => states.mark_changed(),
         }

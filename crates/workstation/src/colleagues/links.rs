@@ -29,8 +29,6 @@ const RESTART_TICK: Duration = Duration::from_millis(20);
 const RESTART_TICKS: u32 = 250;
 /// What is left of those when gossip gives a machine up.
 pub(super) const GRACE: Duration = Duration::from_secs(4);
-/// By then gossip has told a workstation that has just started who is there.
-pub(super) const MEETING_TIME: Duration = Duration::from_millis(500);
 /// By then gossip has told of a machine that has called.
 const CALLER_MEMORY: Duration = Duration::from_secs(10);
 /// Online, colleagues seldom have anything more to say.
@@ -38,9 +36,6 @@ const MAX_IDLE_ONLINE: Duration = Duration::from_secs(10);
 
 pub(super) struct Links {
     pub identity: Identity,
-    started: Instant,
-    /// Those that the last run knew.
-    remembered: BTreeSet<MachineId>,
     state: Mutex<State>,
 }
 
@@ -81,13 +76,8 @@ impl State {
 }
 
 impl Links {
-    pub fn new(identity: Identity, remembered: BTreeSet<MachineId>) -> Self {
-        Self { identity, started: Instant::now(), remembered, state: Mutex::default() }
-    }
-
-    /// Those that may be there, though gossip has had no time to say so.
-    pub fn presumed(&self) -> Option<&BTreeSet<MachineId>> {
-        (self.started.elapsed() < MEETING_TIME).then_some(&self.remembered)
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, state: Mutex::default() }
     }
 
     pub fn note_drift(&self, colleague: MachineId, is_adrift: bool) {
@@ -143,12 +133,16 @@ pub(super) fn in_reach(parts: &Parts) -> BTreeSet<MachineId> {
     list.desks.keys().copied().filter(|id| address_of(parts, *id).is_some()).collect()
 }
 
-pub(super) fn to_ask(parts: &Parts) -> BTreeSet<MachineId> {
-    let presumed = parts.colleagues.links.presumed().into_iter().flatten().copied();
-    let roster = parts.swarm.office().roster();
-    let all = presumed.chain(roster.members().iter().map(|it| it.id)).chain(in_reach(parts));
-    let given_up = Vec::from_iter(parts.colleagues.links.state.lock().given_up.keys().copied());
-    all.chain(given_up).filter(|id| *id != parts.member.id).collect()
+/// It is reckoned under the drive's lock, so that no earlier reckoning can follow it.
+pub(super) fn tell_reach(parts: &Parts) {
+    parts.local.with_drive(|drive, _| {
+        let roster = parts.swarm.office().roster();
+        let state = parts.colleagues.links.state.lock();
+        let callers = state.callers.iter().filter(|(_, (_, at))| at.elapsed() < CALLER_MEMORY);
+        let heard = callers.map(|it| it.0).chain(state.given_up.keys()).copied();
+        let all = roster.members().iter().map(|it| it.id).chain(heard).chain([parts.member.id]);
+        drive.set_colleagues_in_reach(all.collect());
+    });
 }
 
 pub(super) fn address_of(parts: &Parts, id: MachineId) -> Option<SocketAddr> {
@@ -188,6 +182,19 @@ pub(super) async fn call(
     answer
 }
 
+/// For a machine that is not known to be in reach. `None` if another is there, or none.
+pub(super) async fn call_at(
+    parts: &Parts,
+    to: (MachineId, SocketAddr),
+    request: Request,
+) -> Option<Option<Response>> {
+    let (links, roster) = (&parts.colleagues.links, parts.swarm.office().roster());
+    let own = roster.member(parts.member.id)?.address;
+    // After a cut, TCP's own retries are too far apart.
+    links.state.lock().open.remove(&to.0);
+    links.exchange(to, (own, request)).await.ok()
+}
+
 async fn call_anyway(
     parts: &Parts,
     colleague: MachineId,
@@ -217,8 +224,7 @@ async fn outlast_restart<T, F: Future<Output = Result<T, Unanswered>>>(
 fn is_awaited(parts: &Parts, colleague: MachineId) -> bool {
     let links = &parts.colleagues.links;
     if parts.swarm.office().roster().member(colleague).is_none() {
-        return links.presumed().is_some_and(|it| it.contains(&colleague))
-            || (links.in_grace(colleague).is_some() && may_object(parts, colleague));
+        return links.in_grace(colleague).is_some() && may_object(parts, colleague);
     }
     may_object(parts, colleague) && parts.swarm.silence().is_none()
 }

@@ -8,10 +8,18 @@ use rushes_format::MachineId;
 
 use super::links::{self, Unanswered};
 use super::protocol::{Request, Response};
-use super::{cards, greeting};
+use super::{cards, greeting, seeking};
 use crate::Parts;
 
 pub(crate) async fn ask(parts: Arc<Parts>, asked: (MachineId, u64), question: Arc<LockQuestion>) {
+    if asked.0 == parts.member.id {
+        seeking::search(&parts).await;
+        // With the hub, one search is enough: whoever comes back without it greets this desk.
+        let answer = (!question.is_from_offline()).then_some(LockAnswer::NotAdrift);
+        return parts
+            .local
+            .with_drive(|drive, now| drive.handle_colleagues_answer(now, asked, answer));
+    }
     // Its answer may go by this desk's card, and whether it is asked at all by its own.
     if !cards::is_introduced(&parts, asked.0) {
         greeting::exchange(&parts, asked.0).await;

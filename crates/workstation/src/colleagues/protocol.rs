@@ -1,7 +1,6 @@
 //! What colleagues say to each other, and this desk's answers.
 
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -74,11 +73,10 @@ impl Door {
             let parts = opening.borrow().as_ref().and_then(Weak::upgrade);
             async move {
                 let (address, request) = message.head;
-                let response =
-                    match parts.filter(|it| it.colleagues.is_ready.load(Ordering::Acquire)) {
-                        Some(parts) => answer(&parts, caller.id, address, request),
-                        None => Some(Response::Starting),
-                    };
+                let response = match parts.filter(|it| it.colleagues.ready_at.get().is_some()) {
+                    Some(parts) => answer(&parts, caller.id, address, request),
+                    None => Some(Response::Starting),
+                };
                 responder.finish(response, Bytes::new(), Priority::Waiting);
             }
         })

@@ -46,9 +46,7 @@ fn next_others(parts: &Parts, vetting: &Vetting) -> Vec<MachineId> {
     if last.is_some_and(|(time, _)| time.elapsed() < INTERVAL) {
         return Vec::new();
     }
-    let list = parts.colleagues.list();
-    let mut all =
-        Vec::from_iter(links::to_ask(parts).into_iter().filter(|it| list.desks.contains_key(it)));
+    let mut all = Vec::from_iter(links::in_reach(parts));
     let asked = all.partition_point(|it| Some(*it) <= last.map(|it| it.1));
     all.rotate_left(asked);
     all.truncate(MAX_OTHERS_AT_ONCE);
