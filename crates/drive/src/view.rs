@@ -3,7 +3,7 @@
 //! A name shows what the last change made to it here has left, or else the hub's entry. Nothing is
 //! predicted: a queued save stays at its name until the hub has decided it, whatever else is heard.
 
-use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::limits::{MAX_FOLDER_DEPTH, bound};
 use rushes_ledger::{
     Attributes, Base, DrivePath, Entry, FileId, Name, OpId, Place, Purpose, Side, Spot,
 };
@@ -278,7 +278,7 @@ impl Drive {
     }
 
     pub(crate) fn touch(&mut self, folder: FileId, now_ns: i64) {
-        if self.touched_ns.len() >= MAX_TOUCHED_FOLDERS {
+        if self.touched_ns.len() >= bound(MAX_TOUCHED_FOLDERS) {
             self.touched_ns.pop_first();
         }
         self.touched_ns.insert(folder, now_ns);

@@ -1,5 +1,6 @@
 //! Every bound that the rules enforce.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 pub const MAX_NAME_BYTES: usize = 255;
@@ -77,3 +78,19 @@ pub const MAX_SNAPSHOT_NAMES: usize = 2_000_000;
 
 /// A checkpoint that has stood for longer than this keeps its row, so colleagues may build on it.
 pub const CHECKPOINT_LIFE: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static MAX_BOUND: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+/// Every bound on what the rules remember, search or do in one step is read through this. Past one they
+/// wait, refuse, conflict or keep more, which tests must be able to reach.
+pub fn bound(usual: usize) -> usize {
+    usual.min(MAX_BOUND.get())
+}
+
+/// For tests and the simulator. It holds for the rest of this thread's life.
+pub fn lower_bounds_to(most: usize) {
+    assert!(most >= 2, "a smaller bound leaves no room to move on");
+    MAX_BOUND.set(most);
+}

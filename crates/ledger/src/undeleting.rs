@@ -4,9 +4,19 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Located, OpId, Refusal, Time};
+use crate::{Deletion, Located, OpId, Refusal, Time};
 
 const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// Whether one call may have made both, as Samba deletes a file and its fork. On a busy gateway, any number
+/// of operations can come between them, and an outage can part their commits.
+pub fn are_one_deletion(one: &Deletion, other: &Deletion) -> bool {
+    const NEAR_IDS: u64 = 64;
+    const NEAR_TIME: Duration = Duration::from_secs(5);
+    let gap = one.committed.max(other.committed).since(one.committed.min(other.committed));
+    one.op.incarnation == other.op.incarnation
+        && (one.op.sequence.abs_diff(other.op.sequence) <= NEAR_IDS || gap <= NEAR_TIME)
+}
 
 /// Leaves out whatever went along with a folder that is among them.
 pub fn keep_outermost_deletions(all: &mut Vec<Located>) {

@@ -1,21 +1,22 @@
 //! What a process has started, and whether it is waiting for that, from `/proc`.
 
-use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_drive::{Ending, ProcessId};
+use rushes_programs::forget_needless;
 
 use crate::descriptors::QUICK_LOOK_DESCRIPTORS;
-use crate::process::{Closer, parent_of, program_of, read_text, signals_of, status_of};
+use crate::process::{Closer, has_ended, parent_of, program_of, read_text, signals_of, status_of};
 
 /// A shell gets this long to come to rest.
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(1);
 /// And this long while its child waits to write.
 const MAX_SETTLING_TIME_AT_WRITE: Duration = Duration::from_millis(20);
+/// Past this, only those that are still running.
 const MAX_REMEMBERED_JOBS: usize = 1024;
 /// Where Linux has a shell sleep in `read`, or as it opens a named pipe.
 const READING_WAITS: [&str; 6] =
@@ -23,9 +24,9 @@ const READING_WAITS: [&str; 6] =
 /// Others, such as zsh, wait in `sigsuspend` for a command too.
 const SHELLS_THAT_SUSPEND_FOR_JOBS: [&str; 3] = ["dash", "ash", "busybox"];
 
-/// The processes whose script was seen to have gone on without them. Latest first.
+/// The processes whose script was seen to have gone on without them. Latest last.
 #[derive(Default)]
-pub(crate) struct Jobs(Mutex<VecDeque<Job>>);
+pub(crate) struct Jobs(Mutex<Vec<Job>>);
 
 #[derive(Clone)]
 pub(crate) struct Job {
@@ -40,13 +41,13 @@ impl Jobs {
     pub fn note_writer(&self, process: ProcessId) {
         if let Some(job) = Job::recognise(process) {
             let mut jobs = self.0.lock();
-            jobs.truncate(MAX_REMEMBERED_JOBS - 1);
-            jobs.push_front(job);
+            forget_needless(&mut jobs, MAX_REMEMBERED_JOBS, |it| !has_ended(it.process));
+            jobs.push(job);
         }
     }
 
     pub fn find(&self, process: ProcessId) -> Option<Job> {
-        self.0.lock().iter().find(|it| it.process == process).cloned()
+        self.0.lock().iter().rfind(|it| it.process == process).cloned()
     }
 }
 

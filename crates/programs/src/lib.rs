@@ -3,6 +3,7 @@
 //!
 //! It knows no FUSE, no `/proc`, no network and no clock, and sees a drive only through [`View`].
 
+mod backlog;
 pub mod connections;
 mod intents;
 mod opens;
@@ -15,6 +16,7 @@ pub mod terms;
 mod undoing;
 mod view;
 
+pub use backlog::forget_needless;
 pub use intents::Invocation;
 pub use opens::*;
 pub use rules::bases::{Target, family};

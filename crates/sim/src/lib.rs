@@ -40,7 +40,7 @@ pub struct Trial {
     pub scenario: Scenario,
     pub seed: u64,
     pub bug: Option<Bug>,
-    /// The workstations' bounds on what one row holds are lowered to this.
+    /// The rules' bounds are lowered to this: see [`rushes_ledger::limits::bound`].
     pub max_bound: usize,
     /// Print everything that happens.
     pub is_tracing: bool,
@@ -54,14 +54,17 @@ impl Trial {
     /// On a thread named after the seed, so that a panic in the rules says how to replay it.
     pub fn run(self) -> Report {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
-        let run = move || match self.scenario {
-            Scenario::Editing
-            | Scenario::Crowded
-            | Scenario::Calls
-            | Scenario::Recording
-            | Scenario::Twins => editing::run(self),
-            Scenario::Collecting => collecting::run(self),
-            Scenario::Office => office::run(self),
+        let run = move || {
+            rushes_ledger::limits::lower_bounds_to(self.max_bound);
+            match self.scenario {
+                Scenario::Editing
+                | Scenario::Crowded
+                | Scenario::Calls
+                | Scenario::Recording
+                | Scenario::Twins => editing::run(self),
+                Scenario::Collecting => collecting::run(self),
+                Scenario::Office => office::run(self),
+            }
         };
         thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {
             let violation = Violation { promise: Promise::Progress, detail: "it panicked".into() };

@@ -253,6 +253,10 @@ impl Local {
             | Need::Colleagues { until, .. } => {
                 drop(tokio::time::timeout_at((self.started + until).into(), met).await)
             }
+            Need::Pause { until } => {
+                tokio::task::yield_now().await;
+                tokio::time::sleep_until((self.started + until).into()).await
+            }
             Need::Listing(_) | Need::Decision(_) | Need::Desk(_) => met.await,
         }
     }

@@ -26,6 +26,8 @@ pub enum Need {
     Crossing { op: OpId, until: Duration },
     /// The office's word on a lock.
     Colleagues { attempt: u64, until: Duration },
+    /// Only time, in which other calls can have the drive.
+    Pause { until: Duration },
     /// A colleague's answer to this [`crate::Task::AskDesk`].
     Desk(u64),
     /// A writer's `close` has returned, and its release is probably on its way.

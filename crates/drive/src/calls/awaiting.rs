@@ -2,6 +2,7 @@
 //!
 //! Each operation that these calls return is awaited, until [`Drive::stop_awaiting`] is given it.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, OpId, Place, Spot};
 use rushes_programs::is_backup_place;
 
@@ -202,7 +203,7 @@ impl Drive {
     }
 
     pub(crate) fn note_refused(&mut self, op: OpId) {
-        self.lately_refused.truncate(MAX_LATELY_REFUSED - 1);
+        self.lately_refused.truncate(bound(MAX_LATELY_REFUSED) - 1);
         self.lately_refused.push_front(op);
     }
 }

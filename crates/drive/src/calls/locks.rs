@@ -41,7 +41,7 @@ const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
 const LINGER: Duration = Duration::from_millis(20);
 /// A shared lock that is older is given back at once, so that a writer elsewhere finds a gap.
 const MAX_LINGERING_AGE: Duration = Duration::from_millis(250);
-/// Claims outlive their call only if its program is killed while it waits.
+/// Of each kind of note about locks' names.
 const MAX_CLAIMS: usize = 4096;
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub(crate) struct Locks {
     /// Those on which a program has an exclusive lock, with the first turn under it.
     exclusive: Tracked<NodeId, Turn>,
     pub(super) databases: Databases,
-    /// Lock files that a process has asked the hub for.
+    /// Lock files that a process has asked the hub for. One outlives its call only if that is killed.
     pub(super) claims: BTreeMap<Spot, Claim>,
     /// Nodes that no program has locked any more, with when their shared lock is given back.
     lingering: BTreeMap<NodeId, Duration>,
@@ -183,9 +183,6 @@ impl Locks {
     }
 
     pub(super) fn add_claim(&mut self, spot: Spot, claim: Claim) {
-        if self.claims.len() >= MAX_CLAIMS {
-            self.claims.pop_first();
-        }
         self.claims.insert(spot, claim);
     }
 

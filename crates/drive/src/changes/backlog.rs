@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{Change, Compared, What};
 use crate::Content;
+use rushes_ledger::limits::bound;
 
 /// Up to this many are told one by one.
 const MAX_UNFOLDED: usize = 16_384;
@@ -24,7 +25,7 @@ impl<C> Default for Backlog<C> {
 impl<P: Clone + Ord, F: Compared> Backlog<Change<P, F>> {
     pub fn push(&mut self, change: Change<P, F>) {
         self.changes.push_back(change);
-        if self.changes.len() > MAX_UNFOLDED.max(2 * self.folded) {
+        if self.changes.len() > bound(MAX_UNFOLDED).max(2 * self.folded) {
             self.fold();
         }
     }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{DrivePath, Entry, FileId, Place, Update};
 
 use super::told::{At, Told, at_of};
@@ -157,7 +158,7 @@ impl Drive {
         let Trees { told, awaited, .. } = &self.watching.trees;
         if awaited.is_none() || told.held_names() == 0 {
             self.tell_sum();
-        } else if told.held_names() > MAX_HELD_NAMES {
+        } else if told.held_names() > bound(MAX_HELD_NAMES) {
             self.tell_trees_of_all();
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{DrivePath, FileId, Name};
 
 use super::ShownChange;
@@ -107,7 +108,7 @@ impl Drive {
 
     pub(crate) fn can_continue_watching(&self) -> bool {
         let Watching { unchecked, waiting, .. } = &self.watching;
-        (self.online && !unchecked.is_empty() && waiting.len() < MAX_ASKED_AT_ONCE)
+        (self.online && !unchecked.is_empty() && waiting.len() < bound(MAX_ASKED_AT_ONCE))
             || waiting.iter().any(|(_, awaited)| !self.listings.is_asked(*awaited))
     }
 
@@ -115,8 +116,8 @@ impl Drive {
         let Watching { unchecked, waiting, .. } = &mut self.watching;
         let answered = waiting.extract_if(.., |(_, awaited)| !self.listings.is_asked(*awaited));
         unchecked.extend(answered.map(|(folder, _)| folder));
-        for _ in 0..STEP_FOLDERS {
-            if !self.online || self.watching.waiting.len() >= MAX_ASKED_AT_ONCE {
+        for _ in 0..bound(STEP_FOLDERS) {
+            if !self.online || self.watching.waiting.len() >= bound(MAX_ASKED_AT_ONCE) {
                 break;
             }
             let Some(folder) = self.watching.unchecked.pop_first() else { break };

@@ -10,7 +10,7 @@ use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_SYMLINK_BYTES};
+use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_SYMLINK_BYTES, bound};
 use rushes_ledger::{DrivePath, FileId, Name, NameKey, OpId, Place, Spot};
 
 use crate::state::read_only::{ReadOnlyFile, ReadOnlyFiles, node_named};
@@ -243,7 +243,7 @@ impl ReadOnlyFiles {
     }
 
     fn make_room_for(&mut self, folder: FileId, count: usize) {
-        while self.desks.filled_count > MAX_FILES_SHOWN
+        while self.desks.filled_count > bound(MAX_FILES_SHOWN)
             && let Some((oldest, count)) = self.desks.filled.pop_front()
         {
             self.desks.filled_count -= count;

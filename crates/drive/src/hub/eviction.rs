@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::FileId;
+use rushes_ledger::limits::bound;
 
 use crate::{Drive, NodeId, Now};
 
@@ -167,7 +168,7 @@ impl Drive {
 
     fn evict(&mut self, folder: FileId) {
         self.listings.evicted.extend(self.mirror.folders_in(folder).map(|it| (it.id, folder)));
-        while self.listings.evicted.len() > MAX_EVICTED {
+        while self.listings.evicted.len() > bound(MAX_EVICTED) {
             self.listings.evicted.pop_first();
         }
         self.leave_folder(folder);

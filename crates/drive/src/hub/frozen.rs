@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushes_format::codec;
+use rushes_ledger::limits::bound;
 use rushes_ledger::{
     self as ledger, FileId, FrozenBody, FrozenEntry, FrozenFolder, OpId, Place, Refusal,
 };
@@ -90,7 +91,7 @@ impl Drive {
                 return;
             }
         };
-        while files.frozen.loaded_count > MAX_FILES_SHOWN
+        while files.frozen.loaded_count > bound(MAX_FILES_SHOWN)
             && let Some((oldest, count)) = files.frozen.loaded.pop_front()
         {
             files.frozen.loaded_count -= count;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::limits::{MAX_FOLDER_DEPTH, bound};
 use rushes_ledger::{Entry, FileId, NameKey, Position, Refusal, Update};
 
 use super::seeking::Search;
@@ -244,7 +244,7 @@ impl Drive {
         last: bool,
     ) {
         let Some(asked) = self.listings.asked.get_mut(&folder) else { return };
-        if position.index < asked.at_least || asked.is_passed_over {
+        if position.index < asked.at_least.max(self.mirror.trusted_from) || asked.is_passed_over {
             asked.is_passed_over = !last;
             if !last {
                 return;
@@ -381,6 +381,7 @@ impl Drive {
         self.drop_outdated_bytecode(now, &updates);
         self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
         self.seek_files(leaving);
+        self.mirror.forget_old_absences(self.locks.feed_index);
     }
 
     pub(super) fn abandon_listings(&mut self) {
@@ -413,7 +414,7 @@ impl Drive {
         used.sort_unstable();
         // The kernel answers for these from its own cache, so it would never ask.
         for (rank, (_, folder)) in used.into_iter().enumerate() {
-            if rank < MAX_REFRESHED {
+            if rank < bound(MAX_REFRESHED) {
                 self.ask_for(folder);
             } else {
                 self.invalidate_folder(folder);

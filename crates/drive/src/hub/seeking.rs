@@ -13,6 +13,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot, Update};
 
 use super::listings::RETRY_AFTER;
@@ -107,7 +108,7 @@ impl Drive {
         }
         for (file, Place { folder, name }) in files {
             if let Some(listing) = self.mirror.listings.get(&folder)
-                && listing.departed.len() < MAX_UNLOCATED
+                && listing.departed.len() < bound(MAX_UNLOCATED)
                 && let Some(listing) = self.mirror.listings.edit(&folder)
             {
                 listing.is_sought = true;
@@ -117,7 +118,7 @@ impl Drive {
             search.sought.insert(folder);
             search.unlocated.extend((!search.is_whole).then_some(file));
         }
-        match self.listings.search.unlocated.len() > MAX_UNLOCATED {
+        match self.listings.search.unlocated.len() > bound(MAX_UNLOCATED) {
             true => self.begin_search([]),
             false => self.continue_search(),
         }
@@ -168,7 +169,7 @@ impl Drive {
             }
             let earlier =
                 self.mirror.listings.edit_volatile(&folder).and_then(|it| it.debt.replace(debt));
-            if rank < MAX_OWED_AT_ONCE {
+            if rank < bound(MAX_OWED_AT_ONCE) {
                 self.refresh([folder]);
             } else if earlier.is_none() {
                 self.listings.search.unasked.push(folder);
@@ -290,7 +291,7 @@ impl Drive {
         let mut search = std::mem::take(&mut self.listings.search);
         search.asked.retain(|it| self.listings.is_asked(*it));
         while self.online
-            && search.asked.len() < MAX_REQUESTS_AT_ONCE
+            && search.asked.len() < bound(MAX_REQUESTS_AT_ONCE)
             && let Some(folder) = search.unasked.pop()
         {
             if self.mirror.listings.get(&folder).is_some_and(is_stale) {
@@ -299,7 +300,7 @@ impl Drive {
             }
         }
         while self.online
-            && search.locating.len() < MAX_REQUESTS_AT_ONCE
+            && search.locating.len() < bound(MAX_REQUESTS_AT_ONCE)
             && let Some(file) = search.unlocated.pop()
         {
             self.tasks.push_back(Task::Locate(file));

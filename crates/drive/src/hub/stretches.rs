@@ -3,6 +3,7 @@
 //! The hub sends a stretch of names around it, and the feed keeps that current. The next is asked for as
 //! programs near its end, so read-ahead finds its frames. Listing or changing the folder needs all of it.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, NameKey, Position, Spot, Stretch};
 
 use crate::state::mirror::{Freshness, Keys, Listed};
@@ -19,7 +20,7 @@ impl Drive {
     /// No stretch is mixed with older entries, which only a whole listing can clear away.
     pub(super) fn may_list_in_part(&self, folder: FileId) -> bool {
         let has_room = self.mirror.listings.get(&folder).is_none_or(|it| match it.freshness {
-            Freshness::InPart => it.stretches.len() < MAX_STRETCHES,
+            Freshness::InPart => it.stretches.len() < bound(MAX_STRETCHES),
             _ if self.listings.is_asked(folder) => !it.was_shown(),
             _ => !it.was_shown() && self.mirror.entries.count_in(folder) == 0,
         });
@@ -48,7 +49,10 @@ impl Drive {
     /// May answer [`Task::ListAround`].
     pub fn handle_stretch(&mut self, now: Now, folder: FileId, at: Position, stretch: Stretch) {
         let Some(asked) = self.listings.asked.get_mut(&folder) else { return };
-        let key = asked.around.take().filter(|_| at.index >= asked.at_least);
+        let key = asked
+            .around
+            .take()
+            .filter(|_| at.index >= asked.at_least.max(self.mirror.trusted_from));
         let Some(key) = key.filter(|_| self.may_list_in_part(folder)) else {
             return self.tasks.push_back(Task::List(folder.into()));
         };

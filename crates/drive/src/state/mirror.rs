@@ -6,22 +6,24 @@
 
 mod entries;
 mod pages;
+pub(crate) mod stems;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::limits::{MAX_FOLDER_DEPTH, bound};
 use rushes_ledger::{Entry, FileId, Name, NameKey, Spot};
 use rushes_rows::{StoredRows, Table};
 use serde::{Deserialize, Serialize};
 
 use self::entries::Entries;
+use self::stems::Stems;
 use super::kept_places::KeptPlaces;
 use super::read_only::ReadOnlyFiles;
 
-/// Far more removals than can overtake one reply on its way here.
+/// Past this the oldest are forgotten, and any answer that they had overtaken is asked for again.
 const MAX_ABSENCES_REMEMBERED: usize = 65_536;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,14 +140,27 @@ pub(crate) struct Mirror {
     /// The latest log index at which each was known to hold.
     absences: BTreeMap<Absence, u64>,
     absence_order: VecDeque<Absence>,
+    /// An answer from before this log index could bring back what has gone.
+    pub trusted_from: u64,
+    stems: Stems,
 }
 
 impl Mirror {
     pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
         let (listings, kept, read_only, conflicted, absences, absence_order) = Default::default();
         let entries = Entries::load(disk)?;
-        let mut mirror =
-            Self { entries, listings, kept, read_only, conflicted, absences, absence_order };
+        let (trusted_from, stems) = Default::default();
+        let mut mirror = Self {
+            entries,
+            listings,
+            kept,
+            read_only,
+            conflicted,
+            absences,
+            absence_order,
+            trusted_from,
+            stems,
+        };
         mirror.listings.load(&**disk)?;
         mirror.kept.all.load(&**disk)?;
         Ok(mirror)
@@ -256,6 +271,7 @@ impl Mirror {
         self.read_only.add_sides(&entry);
         self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
         let changed_ns = now_ns.unwrap_or(committed_ns(&entry));
+        self.stems.note(&spot);
         self.entries.insert(spot, Mirrored { entry, changed_ns, as_of: index });
     }
 
@@ -311,6 +327,7 @@ impl Mirror {
         }
         self.absences.clear();
         self.absence_order.clear();
+        self.trusted_from = 0;
     }
 
     fn note_left(&mut self, folder: FileId, index: u64) {
@@ -338,10 +355,15 @@ impl Mirror {
             index
         });
         *latest = index.max(*latest);
-        if self.absence_order.len() > MAX_ABSENCES_REMEMBERED
-            && let Some(oldest) = self.absence_order.pop_front()
+    }
+
+    /// The feed cannot be asked again, so it must have passed them.
+    pub fn forget_old_absences(&mut self, feed_index: u64) {
+        while self.absence_order.len() > bound(MAX_ABSENCES_REMEMBERED)
+            && let Some(oldest) =
+                self.absence_order.pop_front_if(|it| self.absences[it] <= feed_index)
         {
-            self.absences.remove(&oldest);
+            self.trusted_from = self.trusted_from.max(self.absences.remove(&oldest).unwrap_or(0));
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_format::codec;
+use rushes_ledger::limits::bound;
 use rushes_ledger::{
     self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot, VersionId,
 };
@@ -95,7 +96,7 @@ impl ReadOnlyFiles {
         self.version_order.insert((now, spot));
         // More than it adds, so that an excess shrinks.
         for _ in 0..2 {
-            if self.versions.len() > MAX_VERSIONS_SHOWN
+            if self.versions.len() > bound(MAX_VERSIONS_SHOWN)
                 && self.version_order.first().is_some_and(|it| it.0 + MIN_PATH_LIFE < now)
                 && let Some((_, oldest)) = self.version_order.pop_first()
             {

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, Reservation, ReservationId, Spot};
 use rushes_programs::spot_of;
 use rushes_rows::Table;
@@ -71,7 +72,7 @@ impl Reservations {
         self.ending_order.extend((!self.has_ended(id)).then_some(id));
         let ended = self.ended.entry(id).or_default();
         *ended = index.max(*ended);
-        if self.ended.len() > MAX_ENDED_REMEMBERED {
+        if self.ended.len() > bound(MAX_ENDED_REMEMBERED) {
             let oldest = self.ending_order.pop_front().and_then(|it| self.ended.remove(&it));
             self.dropped_at = self.dropped_at.max(oldest.unwrap_or(0));
         }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, OpId};
 
 use crate::{Now, ProcessId};
@@ -40,7 +41,7 @@ impl Sweeps {
             _ => _ = self.merged.remove(&process),
         }
         let since = self.finish(folder, process).unwrap_or(next);
-        if self.current.len() >= MAX_SWEEPS {
+        if self.current.len() >= bound(MAX_SWEEPS) {
             self.merge_older(now);
         }
         self.current.insert((folder, process), Sweep { since, last_removal: now.steady });

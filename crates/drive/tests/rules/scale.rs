@@ -3,6 +3,7 @@
 mod bounds;
 mod pages;
 mod queue;
+mod remembering;
 mod scans;
 mod stretches;
 

@@ -5,7 +5,7 @@
 
 use super::Step;
 use super::folders::Site;
-use crate::limits::MAX_HISTORY_SEARCH;
+use crate::limits::{MAX_HISTORY_SEARCH, bound};
 use crate::tree::Tree;
 use crate::{Base, Content, Name, Put, SaveKind, TablesMut};
 
@@ -33,7 +33,8 @@ impl<T: TablesMut> Step<'_, T> {
             }
         };
         let is_copy = |content: &Content| {
-            let mut history = self.tables.history_backwards(&original).take(MAX_HISTORY_SEARCH);
+            let mut history =
+                self.tables.history_backwards(&original).take(bound(MAX_HISTORY_SEARCH));
             content.size() > 0 && history.any(|it| it.content.as_ref() == Some(content))
         };
         let has_missed = known != last || put.base.is_unread();

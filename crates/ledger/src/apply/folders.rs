@@ -3,7 +3,7 @@
 use super::depth::too_deep;
 use super::projects::is_remade_as;
 use super::{Op, Step, Stop, invalid};
-use crate::limits::MAX_FOLDER_DEPTH;
+use crate::limits::{MAX_FOLDER_DEPTH, bound};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree, project_of};
@@ -263,7 +263,8 @@ impl<T: TablesMut> Step<'_, T> {
     fn authors_in(&self, folder: FileId) -> Vec<String> {
         let (mut authors, mut next) = (Vec::new(), Some(Cursor::default()));
         while let Some(from) = next {
-            let page = self.tables.rows::<Stored>(&keys::children(folder), &from, MAX_AUTHORS_TOLD);
+            let page =
+                self.tables.rows::<Stored>(&keys::children(folder), &from, bound(MAX_AUTHORS_TOLD));
             for user in page.items.into_iter().map(|it| it.entry.author.user) {
                 if !authors.contains(&user) {
                     authors.push(user);

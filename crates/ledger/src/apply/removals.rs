@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::fifth_notices::is_news;
 use super::folders::Site;
 use super::{Op, Step};
-use crate::limits::{MAX_REMOVALS, MAX_SIDES};
+use crate::limits::{MAX_REMOVALS, MAX_SIDES, bound};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
@@ -56,7 +56,9 @@ impl<T: TablesMut> Step<'_, T> {
         // A machine's last may be the first step of a save, however many others have come since.
         let is_superseded =
             |at: &usize| removals[at + 1..].iter().any(|it| it.by == removals[*at].by);
-        if let Some(oldest) = (0..removals.len().saturating_sub(MAX_REMOVALS)).find(is_superseded) {
+        if let Some(oldest) =
+            (0..removals.len().saturating_sub(bound(MAX_REMOVALS))).find(is_superseded)
+        {
             removals.remove(oldest);
         }
         self.tables.put_row(&key, &removals);

@@ -11,7 +11,7 @@ use super::projects::is_remade_as;
 use super::sources::part_of_work;
 use super::waiting::{places, subject};
 use super::{Op, Step, Stop};
-use crate::limits::MAX_FOLDER_DEPTH;
+use crate::limits::{MAX_FOLDER_DEPTH, bound};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     Seen, Submission, TablesMut, Verdict, Version, keys,
 };
 
-/// How many of a folder's moves between projects a queued change outlasts.
+/// Past this, a folder keeps only its last place in each folder that it has left. Earlier editions kept none.
 const MAX_FORMER_PLACES: usize = 16;
 
 /// Where a folder was, as the sender knew it: a place, and the names below that.
@@ -34,7 +34,12 @@ impl<T: TablesMut> Step<'_, T> {
         let key = keys::former_places(folder);
         let mut places: Vec<Place> = self.tables.row(&key).unwrap_or_default();
         places.insert(0, from);
-        places.truncate(MAX_FORMER_PLACES);
+        let older = places.split_off(places.len().min(bound(MAX_FORMER_PLACES)));
+        for place in older.into_iter().filter(|_| self.rules >= crate::Rules::Ninth) {
+            if places.iter().all(|it| it.folder != place.folder) {
+                places.push(place);
+            }
+        }
         self.tables.put_row(&key, &places);
     }
 

@@ -5,7 +5,7 @@ use rushes_format::MachineId;
 
 use super::folders::Site;
 use super::{Op, Step};
-use crate::limits::MAX_HISTORY_SEARCH;
+use crate::limits::{MAX_HISTORY_SEARCH, bound};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
@@ -100,7 +100,7 @@ impl<T: TablesMut> Step<'_, T> {
             (put.base.version() == Some(last.version.op)).then_some(())?;
             let Version { op, number: version, author, committed, content, .. } =
                 (last.version.number + 1..=self.tables.stored(last.origin)?.history_length)
-                    .take(MAX_HISTORY_SEARCH)
+                    .take(bound(MAX_HISTORY_SEARCH))
                     .filter_map(|number| self.tables.version(last.origin, number))
                     .find(|it| it.kind.took_effect())?;
             let has_emptied_name = content.is_none() && last.emptied_by == Some(author.machine);
@@ -133,7 +133,7 @@ impl<T: TablesMut> Step<'_, T> {
             };
             // Not finding it would pass for a lost race.
             let older = || {
-                let end = stored.history_length.saturating_sub(MAX_HISTORY_SEARCH as u64);
+                let end = stored.history_length.saturating_sub(bound(MAX_HISTORY_SEARCH) as u64);
                 let numbers = (1..=end).rev().take_while(|_| self.rules >= crate::Rules::Ninth);
                 let mut versions =
                     numbers.filter_map(|it| self.tables.version(stored.entry.id, it));

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Step;
 use crate::access::Caller;
+use crate::limits::bound;
 use crate::rows::{Rows, RowsMut};
 use crate::{Action, Refusal, TablesMut, Ticket, keys};
 
@@ -37,7 +38,7 @@ impl<T: TablesMut> Step<'_, T> {
         if outcome != Err(Refusal::Forbidden) {
             row.last_index = index;
             row.done.extend(outcome.is_ok().then_some(ticket.id));
-            row.done.drain(..row.done.len().saturating_sub(MAX_REMEMBERED));
+            row.done.drain(..row.done.len().saturating_sub(bound(MAX_REMEMBERED)));
             self.tables.put_row(&key, &row);
         }
         outcome

@@ -1,6 +1,7 @@
 //! When a folder had files that have since been forgotten. Restoring it to such a time is refused,
 //! as it was while they had only expired.
 
+use crate::limits::bound;
 use crate::rows::{Rows, RowsMut};
 use crate::{FileId, Tables, TablesMut, Time, keys};
 
@@ -35,7 +36,7 @@ pub(super) fn add(tables: &mut impl TablesMut, folder: FileId, new: Stretch, sna
     let touching = all.extract_if(.., |it| it.0 <= new.1 && new.0 <= it.1);
     let joined = touching.fold(new, |a, b| (a.0.min(b.0), a.1.max(b.1)));
     all.insert(all.partition_point(|it| *it < joined), joined);
-    if all.len() > MAX_STRETCHES {
+    if all.len() > bound(MAX_STRETCHES) {
         let (gap, now) = (|at: usize| all[at - 1].1..all[at].0, crate::time(tables));
         let free = (1..all.len()).filter(|at| !snapshots.iter().any(|it| gap(*at).contains(it)));
         // The shortest for its age, so that the latest nights stay open.

@@ -75,3 +75,42 @@ fn y35_every_author_whose_file_keeps_a_folder_is_told() {
     assert_eq!(studio.refusal(A, delete_of(&folder)), Refusal::NotEmpty);
     assert!(studio.notices(B).contains(&NoticeKind::FolderKept));
 }
+
+#[test]
+fn a_save_lands_at_its_folders_old_path_however_often_that_has_changed_project() {
+    let landing = |moves: usize| {
+        let mut studio = Studio::new();
+        let (outsider, project) = (MachineId(9), studio.project);
+        studio.manage(HUB, Action::Invite(invitation(9)));
+        studio.join(invitation(9).id, outsider, "flo");
+        studio.manage(
+            HUB,
+            Action::Grant { user: "flo".into(), project, access: Some(Access::Editor) },
+        );
+        let mut folder = studio.folder(A, project, "shot");
+        let put = studio.creation(folder.id, "plate", 1);
+        let ancestors = vec![folder.id, studio.project, FileId::ROOT];
+        let late = Submission { ancestors, ..studio.submission(put) };
+        let closed = ["one", "two"].map(|it| studio.folder(HUB, FileId::ROOT, it).id);
+        for number in 0..moves {
+            folder = studio.commit(HUB, rename_of(&folder, closed[number % 2], "secret"));
+        }
+        studio.resend(outsider, &late).unwrap();
+        studio.names(outsider, project)
+    };
+    assert_eq!([2, 20].map(landing), [["shot"]; 2]);
+}
+
+#[test]
+fn a_file_and_its_fork_are_one_deletion_whatever_a_gateway_did_between_them() {
+    let (mut studio, file) = with_file();
+    let [fork, later] = ["._f", "later"].map(|it| studio.create(A, studio.project, it, 1));
+    let mut delete = |entry: &Entry, rest| {
+        (0..100).for_each(|_| _ = studio.submission(delete_of(entry)));
+        studio.now = studio.now + std::time::Duration::from_secs(rest);
+        studio.commit(A, delete_of(entry));
+        studio.file(entry.id).deleted.unwrap()
+    };
+    let [fork, file, later] = [delete(&fork, 0), delete(&file, 1), delete(&later, 60)];
+    assert!(are_one_deletion(&fork, &file) && !are_one_deletion(&fork, &later));
+}

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::Errno;
 use rushes_drive::{Ending, Flush, Hold, NodeId, ProcessId};
-use rushes_programs::{Closing, Inspector, looks_cut_short};
+use rushes_programs::{Closing, Inspector, forget_needless, looks_cut_short};
 
 use super::{Handle, Locked, Volume, Writer};
 use crate::descriptors::{OpenFile, Opens, QUICK_LOOK_DESCRIPTORS, has_lost_its_client};
@@ -15,7 +15,7 @@ use crate::process::{Closer, Sender, is_hidden, is_only_thread, parent_of, progr
 use crate::read_mode::SAMBA;
 use crate::smb_answers::{Answers, Outcome, is_connected};
 
-/// How deep the scripts that share one redirection may be nested.
+/// Of those that share one redirection. Past this, only those that are still running are remembered.
 const MAX_SCRIPTS_PER_HANDLE: usize = 16;
 
 impl Volume {
@@ -73,8 +73,8 @@ impl Volume {
         } else if let Hold::Parent(ProcessId { pid, .. }) = flush.hold {
             let mut scripts = writer.scripts.lock();
             scripts.retain(|it| *it != pid);
-            scripts.truncate(MAX_SCRIPTS_PER_HANDLE - 1);
-            scripts.insert(0, pid);
+            forget_needless(&mut scripts, MAX_SCRIPTS_PER_HANDLE, |it| parent_of(*it).is_some());
+            scripts.push(pid);
         }
         flush
     }

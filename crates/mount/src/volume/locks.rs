@@ -113,7 +113,11 @@ impl Locks {
     fn of_file(&self, node: NodeId) -> Arc<FileLocks> {
         let mut files = self.files.lock();
         files.get(&node).and_then(Weak::upgrade).unwrap_or_else(|| {
-            files.retain(|_, file| file.strong_count() > 0);
+            if files.len() == files.capacity() {
+                files.retain(|_, file| file.strong_count() > 0);
+                let kept = files.len();
+                files.reserve(kept);
+            }
             let file = Arc::default();
             files.insert(node, Arc::downgrade(&file));
             file

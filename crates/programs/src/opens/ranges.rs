@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rushes_ledger::limits::bound;
 use serde::{Deserialize, Serialize};
 
-/// Past this, a range that touches no other is not counted.
+/// Past this, a read that touches no other range is not counted, which can only add a notice or a conflict.
 const MAX_RANGES: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,7 +17,16 @@ pub(crate) struct Ranges {
 }
 
 impl Ranges {
-    pub fn add(&mut self, Range { mut start, mut end }: Range<u64>) {
+    pub fn add(&mut self, range: Range<u64>) {
+        let touches =
+            || self.ends.range(..=range.end).next_back().is_some_and(|it| *it.1 >= range.start);
+        if self.ends.len() < bound(MAX_RANGES) || touches() {
+            self.add_anyway(range);
+        }
+    }
+
+    /// For a write, each of which its draft remembers too.
+    pub fn add_anyway(&mut self, Range { mut start, mut end }: Range<u64>) {
         if start >= end {
             return;
         }
@@ -27,10 +37,8 @@ impl Ranges {
             self.bytes -= to - from;
             (start, end) = (start.min(from), end.max(to));
         }
-        if self.ends.len() < MAX_RANGES {
-            self.ends.insert(start, end);
-            self.bytes += end - start;
-        }
+        self.ends.insert(start, end);
+        self.bytes += end - start;
     }
 
     pub fn bytes(&self) -> u64 {

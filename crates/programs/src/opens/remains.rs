@@ -32,7 +32,7 @@ impl Remains {
 
     pub fn note_read(&mut self, offset: u64, len: u64) {
         self.has_read = true;
-        self.meet(offset, len);
+        self.met.add(offset..offset.saturating_add(len).min(self.bytes));
     }
 
     /// Returns what [`crate::Judge::guard_change`] must be told before the drive hears of the change.
@@ -62,7 +62,7 @@ impl Remains {
     /// Returns how many of those bytes it had not met before.
     fn meet(&mut self, offset: u64, len: u64) -> u64 {
         let before = self.met.bytes();
-        self.met.add(offset..offset.saturating_add(len).min(self.bytes));
+        self.met.add_anyway(offset..offset.saturating_add(len).min(self.bytes));
         self.met.bytes().saturating_sub(before)
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Content, Entry, FileId, Name, Place, Spot, Update};
 
 use crate::state::bases::{Departure, Lead, LeadKind, LinkTarget, Memory, Origin, Owner, Record};
@@ -123,7 +124,7 @@ impl Judge {
             let mut leads = self.bases.get(at, &[]).leads;
             leads.retain(|it| *it != lead);
             leads.insert(0, lead);
-            let oldest = leads.split_off(leads.len().min(MAX_LEADS));
+            let oldest = leads.split_off(leads.len().min(bound(MAX_LEADS)));
             leads.extend(oldest.into_iter().filter(|it| self.has_readers(&it.from)));
             self.bases.update(at, &[], |memory| memory.leads = leads);
         }

@@ -2,6 +2,7 @@
 //! it: reading half of the new version, or as much as was read of the old.
 
 use rushes_format::codec;
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, Name, OpId, Place, Purpose, Spot};
 
 use super::bases::{Target, family};
@@ -437,6 +438,6 @@ impl Memory {
         let Some(end) = reader.ancestors.iter().position(is_behind) else { return };
         self.informed.retain(|it| !reader.ancestors[..end].contains(it));
         self.informed.splice(..0, reader.ancestors[..end].iter().copied());
-        self.informed.truncate(MAX_INFORMED);
+        self.informed.truncate(bound(MAX_INFORMED));
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every creation begins with a miss, so only the second shows that the program has looked.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Name, Place, Spot};
 
 use super::bases::family;
@@ -29,7 +30,7 @@ impl Judge {
         let is_saving =
             self.emptier_of(&guarded).is_some_and(|it| family(caller).contains(&it.process));
         if self.shown_at(&guarded).is_none() && !is_saving {
-            self.vigils.truncate(MAX_VIGILS - 1);
+            self.vigils.truncate(bound(MAX_VIGILS) - 1);
             self.vigils.push_front(Vigil {
                 holder: caller.process,
                 lock,

@@ -2,6 +2,7 @@
 //!
 //! An order is for one rename of one copy. Until that succeeds, the user's base is as it was.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, OpId, Place, Seen};
 
 use crate::state::bases::Owner;
@@ -14,7 +15,7 @@ const MAX_ORDERS: usize = 4096;
 impl Judge {
     pub fn take_order(&mut self, order: Order) {
         self.ordered_copies.retain(|it| it.copy != order.copy);
-        self.ordered_copies.truncate(MAX_ORDERS - 1);
+        self.ordered_copies.truncate(bound(MAX_ORDERS) - 1);
         self.ordered_copies.push_front(order);
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, DrivePath, FileId, Name, OpId, Place, Purpose, Spot};
 
 use super::bases::family;
@@ -60,7 +61,7 @@ impl Judge {
         wall_ns: Option<i64>,
         mover: Option<ProcessId>,
     ) {
-        let (mut dropped, max_formers) = (Vec::new(), self.bases.bound(MAX_FORMERS));
+        let (mut dropped, max_formers) = (Vec::new(), bound(MAX_FORMERS));
         self.bases.update(spot, &[], |memory| {
             let is_same = |it: &Departure| former(*it).is_some_and(|it| it.folder == folder);
             // The hub's news of a change made here must not pass for a colleague's.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hashlink::LruCache;
 use rushes_ledger::OpId;
+use rushes_ledger::limits::bound;
 
 use crate::{Caller, Now, ProcessId};
 
@@ -26,8 +27,8 @@ pub(crate) struct Works {
 impl Default for Works {
     fn default() -> Self {
         Self {
-            by_itself: LruCache::new(MAX_PROCESSES),
-            by_its_commands: LruCache::new(MAX_PROCESSES),
+            by_itself: LruCache::new(bound(MAX_PROCESSES)),
+            by_its_commands: LruCache::new(bound(MAX_PROCESSES)),
         }
     }
 }

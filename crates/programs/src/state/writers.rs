@@ -8,14 +8,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rushes_ledger::OpId;
+use rushes_ledger::limits::bound;
 use serde::{Deserialize, Serialize};
 
 use super::behind::Guarded;
 use super::drafts::Unread;
 use crate::{Caller, DraftId, Ending, Flush, ProcessId};
 
-/// A process is forgotten when it closes, so only those that write at one time count.
-const MAX_PROCESSES: usize = 4096;
 /// Past this, one range stands for them all.
 const MAX_REFUSED_RANGES: usize = 64;
 
@@ -139,14 +138,14 @@ impl Handle {
 
     /// `by` has written or resized. It is `None` for the kernel's writeback.
     pub fn note_writer(&mut self, by: Option<ProcessId>) {
-        self.writers.extend(by.filter(|_| self.writers.len() < MAX_PROCESSES));
+        self.writers.extend(by);
         let unsaved = &mut self.unsaved;
         unsaved.last_writer = by;
         if by == Some(self.opener.process) {
             unsaved.has_opener_written = true;
             unsaved.children.clear();
         } else {
-            unsaved.children.insert(by.filter(|_| unsaved.children.len() < MAX_PROCESSES));
+            unsaved.children.insert(by);
         }
         unsaved.cut.take_if(|cut| *cut == Cut::Child || (*cut == Cut::Launcher && by.is_some()));
     }
@@ -175,10 +174,8 @@ impl Handle {
 
     /// `parent` holds the file for the commands that it runs, so what they write is its work too.
     pub fn note_script(&mut self, parent: ProcessId) {
-        if self.writers.len() < MAX_PROCESSES && self.unsaved.children.len() < MAX_PROCESSES {
-            self.writers.insert(parent);
-            self.unsaved.children.insert(Some(parent));
-        }
+        self.writers.insert(parent);
+        self.unsaved.children.insert(Some(parent));
     }
 
     /// Returns whether this death cuts the writer short. `is_shell` is said of the opener.
@@ -251,7 +248,7 @@ impl Unsaved {
             [it.start..it.end.min(covered.start), it.start.max(covered.end)..it.end]
         });
         self.refused = rest.filter(|it| !it.is_empty()).collect();
-        if self.refused.len() > MAX_REFUSED_RANGES {
+        if self.refused.len() > bound(MAX_REFUSED_RANGES) {
             let whole =
                 self.refused.drain(..).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
             self.refused.extend(whole);

@@ -51,7 +51,6 @@ pub struct World {
     executor: Executor,
     scenario: Scenario,
     bug: Option<Bug>,
-    max_bound: usize,
     faults: Faults,
     /// Set for the end of the run: no new fault starts, and programs finish.
     is_calm: Cell<bool>,
@@ -97,7 +96,6 @@ pub fn run(trial: Trial) -> Report {
         executor,
         scenario: trial.scenario,
         bug: trial.bug,
-        max_bound: trial.max_bound,
         faults,
         is_calm: Cell::new(false),
         hub: RefCell::new(Hub::found(&machines)),

@@ -78,10 +78,7 @@ impl Machine {
         let world = &self.world;
         let incarnation = self.id.0 << 16 | u64::from(world.next_number());
         trace!(world, "{} starts as {incarnation:x}", self.id.0);
-        let rows = rushes_drive::RowsInMemory::with_bounds_up_to(
-            world.max_bound,
-            self.disk.borrow().rows.clone(),
-        );
+        let rows = rushes_drive::RowsInMemory::holding(self.disk.borrow().rows.clone());
         let drive = Drive::recover(Settings::default(), self.id, incarnation.into(), rows);
         let run = Rc::new(Run {
             machine: self.clone(),

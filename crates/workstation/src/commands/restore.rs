@@ -22,9 +22,6 @@ use crate::{ask, follow};
 
 const RESTORES_AT_ONCE: usize = 256;
 
-/// How many ids a busy workstation may draw between two calls of one program.
-const MAX_IDS_WITHIN_A_DELETION: u64 = 64;
-
 /// Clocks that differ by less than this cannot be told from a slow answer.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(1);
 
@@ -377,14 +374,11 @@ async fn fork_deleted_with(
     context: &Context<'_>,
     file: &Located,
 ) -> anyhow::Result<Option<RestoreStep>> {
-    let deletion = |it: &Located| it.deleted.as_ref().map(|it| it.op);
-    let is_pair = |(fork, file): (OpId, OpId)| {
-        fork.incarnation == file.incarnation
-            && fork.sequence.abs_diff(file.sequence) <= MAX_IDS_WITHIN_A_DELETION
+    let is_pair = |fork: &Located| {
+        let both = fork.deleted.as_ref().zip(file.deleted.as_ref());
+        both.is_some_and(|(fork, file)| ledger::are_one_deletion(fork, file))
     };
-    let forks = forks_of(context, &file.path).await?;
-    let fork =
-        forks.into_iter().next().filter(|it| deletion(it).zip(deletion(file)).is_some_and(is_pair));
+    let fork = forks_of(context, &file.path).await?.into_iter().next().filter(is_pair);
     // Otherwise it would become the fork of the file that has the name now.
     let is_free = context.stat(&file.path).await?.is_none();
     Ok(fork.filter(|_| is_free).map(|it| (it.entry.version, it)).map(|(last, it)| step(it, last)))

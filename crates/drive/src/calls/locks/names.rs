@@ -1,7 +1,8 @@
 //! Folders and symlinks that are made as locks, such as `job.lock`, and renames to such a name. As
 //! with a lock file, the hub gives the name to one workstation, and the call does not return until it has.
 
-use rushes_ledger::{FileId, Name, Place, SaveKind, Seen};
+use rushes_ledger::limits::bound;
+use rushes_ledger::{FileId, Name, Place, SaveKind, Seen, Spot};
 
 use super::MAX_CLAIMS;
 use crate::calls::names::exists;
@@ -44,16 +45,21 @@ impl Drive {
                 it.version().is_some_and(|v| self.judge().is_colleagues(it.file, v))
             })
         });
-        for place in made.filter(is_lock).into_iter().chain(left) {
-            let claims = &mut self.queue.claimed_since;
-            if claims.len() >= MAX_CLAIMS {
-                let mut all =
-                    Vec::from_iter(claims.iter().map(|(spot, turn)| (*turn, spot.clone())));
-                all.sort_unstable();
-                all[..MAX_CLAIMS / 4].iter().for_each(|(_, oldest)| _ = claims.remove(oldest));
+        for place in Vec::from_iter(made.filter(is_lock).into_iter().chain(left)) {
+            if self.queue.claimed_since.len() >= bound(MAX_CLAIMS).max(2 * self.queue.claims_kept) {
+                self.forget_ended_claims();
             }
-            claims.insert(place.spot(), self.queue.next_turn);
+            self.queue.claimed_since.insert(place.spot(), self.queue.next_turn);
         }
+    }
+
+    fn forget_ended_claims(&mut self) {
+        let has_ended =
+            |it: &&Spot| self.queue.index.names.last(it).is_none() && self.shown_at(it).is_none();
+        for spot in Vec::from_iter(self.queue.claimed_since.keys().filter(has_ended).cloned()) {
+            self.queue.claimed_since.remove(&spot);
+        }
+        self.queue.claims_kept = self.queue.claimed_since.len();
     }
 
     /// For an operation that is about to empty a name: the folder whose saves it must follow. A

@@ -23,7 +23,7 @@ use rushes_programs::Shown;
 use self::attempts::{Attempts, Progress, Wanted};
 use crate::desks::OFFICE_NAME;
 use crate::state::queue::Turn;
-use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, NodeId, Now, Stop, Task};
+use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, Need, NodeId, Now, Stop, Task};
 
 #[derive(Default)]
 pub(super) struct Office {
@@ -242,6 +242,9 @@ impl Drive {
         let (project, file) = (self.contested_project(place.folder), lock.file);
         if self.is_viewer(project) {
             return Ok(());
+        }
+        if !self.search_for_guarded(now, place) {
+            return Err(Need::Pause { until: now.steady }.into());
         }
         let projects = self.projects_of_lock(place, file);
         let mut attempts = std::mem::take(&mut self.locks.office.attempts);

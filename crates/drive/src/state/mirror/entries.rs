@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Entry, FileId, NameKey, Spot};
 use rushes_rows::{Row, StoredRows, Table};
 
@@ -220,7 +221,7 @@ impl Entries {
     /// Packs the loose entries from `start` up to the next page, together with the page before them.
     pub fn pack_from(&mut self, start: &Spot) {
         let (folder, end) = (start.folder, self.pages.from(start).find(|it| it.0 > start));
-        let names = self.loose_names.range(start..).take(MAX_PACKED_AT_ONCE);
+        let names = self.loose_names.range(start..).take(bound(MAX_PACKED_AT_ONCE));
         let run =
             names.take_while(|(it, _)| it.folder == folder && end.is_none_or(|end| *it < end.0));
         let mut spots = Vec::new();

@@ -7,6 +7,7 @@ use rushes_ledger::{FileId, NameKey, Spot};
 
 use super::{Op, Turn};
 use crate::NodeId;
+use crate::state::mirror::stems::stem_of;
 
 pub(crate) struct Index<K>(BTreeSet<(K, Turn)>);
 
@@ -47,10 +48,30 @@ impl<K: Ord + Clone> Index<K> {
 }
 
 impl Index<Spot> {
+    /// Those at the folder's longer names that start so.
+    pub fn extending(&self, start: &Spot) -> impl Iterator<Item = Turn> + use<'_> {
+        let (from, start) = (Bound::Excluded((start.clone(), Turn::MAX)), start.clone());
+        let is_alike =
+            move |it: &Spot| it.folder == start.folder && it.key.0.starts_with(&start.key.0);
+        self.0.range((from, Bound::Unbounded)).take_while(move |it| is_alike(&it.0)).map(|it| it.1)
+    }
+
     pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
         let from = Bound::Excluded((after.clone(), Turn::MAX));
         let (next, _) = self.0.range((from, Bound::Unbounded)).next()?;
         (next.folder == after.folder).then_some(&next.key)
+    }
+}
+
+impl Index<(Spot, NameKey)> {
+    /// Each once.
+    pub fn keys_of(&self, stem: &Spot) -> impl Iterator<Item = NameKey> {
+        let next = move |after: &NameKey| {
+            let from = Bound::Excluded(((stem.clone(), after.clone()), Turn::MAX));
+            let ((found, key), _) = self.0.range((from, Bound::Unbounded)).next()?;
+            (found == stem).then(|| key.clone())
+        };
+        std::iter::successors(next(&NameKey(Vec::new())), next)
     }
 }
 
@@ -62,6 +83,8 @@ pub(crate) struct Indexes {
     /// Those that leave a file at a name.
     pub nodes: Index<NodeId>,
     pub names: Index<Spot>,
+    /// The same, each under its stem.
+    pub stems: Index<(Spot, NameKey)>,
     /// Changes bound for the hub that are directly in a folder.
     pub within: Index<FileId>,
     /// Those that are directly in one of its subfolders.
@@ -104,7 +127,9 @@ impl Indexes {
             self.backups.set(spot.clone(), turn, present);
         }
         for place in op.places() {
-            self.names.set(place.spot(), turn, present);
+            let spot = place.spot();
+            self.stems.set((stem_of(&spot), spot.key.clone()), turn, present);
+            self.names.set(spot, turn, present);
             if is_shared {
                 self.within.set(place.folder, turn, present);
                 if op.is_shown() {

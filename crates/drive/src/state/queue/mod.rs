@@ -43,6 +43,7 @@ pub(crate) struct Queue {
     pub taken_back: Table<b'T', OpId, Spot>,
     /// The versions that those had removed unloaded, and by which Unix users.
     pub removers: Table<b'R', OpId, (Spot, Vec<u32>)>,
+    by_name: taking_back::ByName,
     /// Requests that the hub may yet get, each with its file.
     pub unanswered: Table<b'7', OpId, FileId>,
     /// By the node of the file that is kept for each.
@@ -63,6 +64,8 @@ pub(crate) struct Queue {
     pub locked_since: BTreeMap<FileId, Turn>,
     /// The same for each lock's name that was made or removed here. A restart does not end those.
     pub claimed_since: Table<b'L', Spot, Turn>,
+    /// How many of those outlasted their last clearing.
+    pub claims_kept: usize,
     /// The leases that stand in for queued lock files.
     pub stand_ins: Table<b'I', FileId, Place>,
     pub lost: Lost,
@@ -76,6 +79,7 @@ impl Queue {
         // Rewriting one stores it. Nobody awaits it now, and its old answer would pass for news.
         let requests = self.ops.iter().filter(|(_, op)| op.is_request()).map(|(turn, _)| *turn);
         Vec::from_iter(requests).iter().for_each(|turn| _ = self.ops.remove(turn));
+        self.index_taken_back();
         let turns: Vec<_> = self.ops.keys().copied().collect();
         self.next_turn = turns.last().map_or(0, |last| last + 1);
         turns.into_iter().for_each(|turn| self.admit(turn));

@@ -1,5 +1,6 @@
 //! The bases of clients that have been away longest, kept short: each run of `smbclient` leaves one.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, OpId};
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +25,8 @@ impl Memory {
         {
             let behind = behind.unwrap_or(Behind::of(record));
             self.away.push(Away(client.started, uid, behind.base(), behind.is_reader));
-            if self.away.len() > MAX_SHORTENED {
-                self.away.drain(..self.away.len() - MAX_SHORTENED);
+            if self.away.len() > bound(MAX_SHORTENED) {
+                self.away.drain(..self.away.len() - bound(MAX_SHORTENED));
                 self.away[0] = Away(FORGOTTEN, uid, OpId::NONE, true);
             }
         }

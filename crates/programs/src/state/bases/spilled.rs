@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, OpId, Spot};
 use serde::{Deserialize, Serialize};
 
@@ -138,7 +139,7 @@ impl Memory {
         let mut numbers = BTreeMap::new();
         let owners = self.records.iter().map(|it| it.owner);
         for owner in owners.chain(self.behind.iter().map(|it| it.owner)) {
-            let next = numbers.len() / MAX_RECORDS_IN_ROW;
+            let next = numbers.len() / bound(MAX_RECORDS_IN_ROW);
             numbers.entry(owner).or_insert(next);
             parts.resize_with(parts.len().max(numbers[&owner] + 1), Memory::default);
         }
@@ -155,7 +156,7 @@ impl Bases {
         let mut parts = vec![self.get(spot, &[])];
         if parts[0].has_spilled {
             let rows = self.spilled.subgroup(&spot.folder, &spot.key);
-            for rows in rows.chunks(MAX_RECORDS_IN_ROW) {
+            for rows in rows.chunks(bound(MAX_RECORDS_IN_ROW)) {
                 let mut part =
                     Memory { meanwhile: parts[0].meanwhile.clone(), ..Memory::default() };
                 let is_elsewhere =

@@ -30,6 +30,10 @@ impl Drive {
         let Some(place) = named.clone().or(own.clone()) else {
             return moved.map_or(LockAnswer::Free, LockAnswer::Refused);
         };
+        // It asks again in a moment.
+        if named.as_ref().is_some_and(|it| !self.search_for_guarded(now, it)) {
+            return LockAnswer::GiveWay;
+        }
         let lock = Wanted { file: question.file, ..Wanted::name(&place) };
         if question.may_share && self.is_only_flocked(&lock.spot) {
             return LockAnswer::Free;
@@ -73,15 +77,14 @@ impl Drive {
 
     /// Where a file is on this desk, if the asker may edit it there.
     pub(super) fn contested_place(&self, asker: MachineId, file: FileId) -> Option<Place> {
-        let last = self
-            .queue
-            .index
-            .files
-            .all(&file)
-            .rev()
-            .find_map(|turn| Some(self.queue.ops[&turn].filling()?.0.clone()));
-        let place = last.or_else(|| Some(self.mirror.entry(file)?.place()))?;
+        let place = self.place_here(file)?;
         self.locks.office.is_editor(asker, self.contested_project(place.folder)).then_some(place)
+    }
+
+    fn place_here(&self, file: FileId) -> Option<Place> {
+        let mut turns = self.queue.index.files.all(&file).rev();
+        let last = turns.find_map(|turn| Some(self.queue.ops[&turn].filling()?.0.clone()));
+        last.or_else(|| Some(self.mirror.entry(file)?.place()))
     }
 
     /// From the deepest folder whose id is known here, it goes by names.
@@ -102,7 +105,10 @@ impl Drive {
             let action = &self.queue.ops[&turn].action;
             matches!(action, Action::Request(Change::Lock { mode: LockMode::Exclusive, .. }))
         };
-        self.exclusively_locked().any(|it| it.file == file || it.place.spot() == *spot)
+        let own = self.place_here(file).and_then(|it| self.shown_at(&it.spot()));
+        let own = own.into_iter().chain(self.shown_as(self.nodes.node(file)));
+        let mut shown = own.filter(|it| it.file == file).chain(self.shown_at(spot));
+        shown.any(|it| !it.is_local && self.locks.exclusive.contains_key(&it.node))
             || leases.any(|it| {
                 it.held == Some(LockMode::Exclusive)
                     || it.asking.and_then(|id| self.queue.turn_of(id)).is_some_and(is_exclusive)

@@ -4,6 +4,7 @@
 //! other, and the hub then takes them for one file.
 
 use rushes_ledger::Spot;
+use rushes_ledger::limits::bound;
 use rushes_programs::Shown;
 
 use super::Drift;
@@ -16,7 +17,7 @@ impl Drive {
         let spot = shown.place.spot();
         if self.locks.office.drift != Drift::Over
             && self.settings.is_lock(&shown.place.name)
-            && self.flocked.len() < MAX_CLAIMS
+            && self.flocked.len() < bound(MAX_CLAIMS)
             && !self.flocked.contains_key(&spot)
         {
             self.flocked.insert(spot, ());

@@ -8,46 +8,42 @@ use rushes_ledger::{Content, Entry, FileId, Name, NameKey, Place, Spot};
 
 use crate::api::{MovedFile, SeenOffline};
 use crate::state::mirror::Freshness;
+use crate::state::mirror::stems::{stem_of, with_dot};
 use crate::state::queue::Turn;
 use crate::state::{next_key, spot_of};
-use crate::{Drive, LockObjection, LockQuestion};
-
-fn stem(key: &[u8]) -> &[u8] {
-    key.iter().rposition(|it| *it == b'.').filter(|dot| *dot > 0).map_or(key, |dot| &key[..dot])
-}
+use crate::{Drive, LockObjection, LockQuestion, Now};
 
 fn is_filled(entry: &Entry) -> bool {
     entry.content.blocks().is_some()
 }
 
 impl Drive {
+    /// Call it until it returns true, before anything here is asked about that lock.
+    pub(super) fn search_for_guarded(&mut self, now: Now, lock: &Place) -> bool {
+        !self.settings.is_lock(&lock.name)
+            || self.mirror.search_stem(now.steady, &stem_of(&lock.spot()))
+    }
+
+    /// Whether they show or not.
     pub(super) fn guarded_by(&self, lock: &Place, is_of_file: bool) -> Vec<Spot> {
         let own = lock.spot();
         let mut guarded = Vec::new();
         if self.settings.is_lock(&lock.name) {
-            let bare = Spot { folder: lock.folder, key: NameKey(stem(&own.key.0).into()) };
-            let prefix = [&bare.key.0[..], b"."].concat();
-            let start = Spot { key: NameKey(prefix.clone()), ..bare.clone() };
-            let later = std::iter::successors(self.next_spot(&start), |it| self.next_spot(it));
-            let alike = later.take_while(|it| it.key.0.starts_with(&prefix));
-            guarded.extend(alike.filter(|it| stem(&it.key.0) == bare.key.0));
-            guarded.push(bare);
+            let (stem, at) = (stem_of(&own), |key| Spot { folder: lock.folder, key });
+            let next = |it: &Spot| next_key(&self.drafts.by_spot, it).cloned().map(at);
+            let prefix = with_dot(&stem);
+            let open = std::iter::successors(next(&prefix), next);
+            let open = open.take_while(|it| it.key.0.starts_with(&prefix.key.0));
+            let mut keys = self.mirror.with_stem(&stem);
+            keys.extend(open.filter(|it| stem_of(it) == stem).map(|it| it.key));
+            keys.extend(self.queue.index.stems.keys_of(&stem).chain([stem.key.clone()]));
             let is_work =
                 |name: Name| !(self.settings.is_lock(&name) || self.settings.is_temporary(&name));
-            guarded.retain(|it| Name::new(it.key.0.clone()).is_ok_and(is_work));
+            keys.retain(|it| Name::new(it.0.clone()).is_ok_and(is_work));
+            guarded.extend(keys.into_iter().map(at));
         }
         guarded.extend(is_of_file.then_some(own));
         guarded
-    }
-
-    /// Whether it shows or not.
-    fn next_spot(&self, after: &Spot) -> Option<Spot> {
-        let keys = [
-            self.mirror.next_key(after),
-            self.queue.index.names.next_key(after),
-            next_key(&self.drafts.by_spot, after),
-        ];
-        Some(Spot { folder: after.folder, key: keys.into_iter().flatten().min()?.clone() })
     }
 
     pub(super) fn committed_at(&self, spot: &Spot) -> Option<&Entry> {

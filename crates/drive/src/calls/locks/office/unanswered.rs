@@ -4,6 +4,7 @@
 //! and the desk that wins the name in the office makes it anew. The hub removes an abandoned one when its own
 //! desk is back, or when a colleague's making of that name comes first.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{OpId, Place, Seen, Spot};
 
 use super::attempts::Wanted;
@@ -87,8 +88,8 @@ impl Drive {
     pub(super) fn note_abandoned(&mut self, spot: Spot, makings: &[OpId]) {
         let known = self.abandoned.get(&spot).cloned().unwrap_or_default();
         let new = makings.iter().filter(|it| !known.contains(it));
-        let all = Vec::from_iter(new.chain(&known).copied().take(MAX_ABANDONED));
-        if all != known && self.abandoned.len() < MAX_CLAIMS {
+        let all = Vec::from_iter(new.chain(&known).copied().take(bound(MAX_ABANDONED)));
+        if all != known && self.abandoned.len() < bound(MAX_CLAIMS) {
             self.abandoned.insert(spot, all);
         }
     }

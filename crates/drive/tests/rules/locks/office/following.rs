@@ -72,6 +72,25 @@ fn y31_a_lock_guards_its_file_beside_any_number_of_frames() {
 }
 
 #[test]
+fn y33_committed_frames_are_searched_in_steps_and_only_once() {
+    rushes_ledger::limits::lower_bounds_to(2);
+    let mut office = Office::new();
+    (0..9).for_each(|it| office.desks[ANN].write(&process(), &format!("p/bin.{it}.exr"), "frame"));
+    office.desks.iter_mut().for_each(Station::sync);
+    [BOB, CY].into_iter().for_each(|it| office.desks[it].disconnect());
+    let step = office.try_to_create(BOB, &process());
+    assert!(matches!(step, Err(Stop::Need(Need::Pause { .. }))), "{step:?}");
+    assert_eq!(office.create(BOB, "p/bin.lck"), Ok(()));
+    office.desks[BOB].unlink("p/bin.lck").unwrap();
+
+    office.desks[ANN].write(&process(), "p/bin.3ds", "it sorts among the frames");
+    (0..2).for_each(|_| office.desks[ANN].sync());
+    office.question_count = 0;
+    assert_eq!(office.create(BOB, "p/bin.lck"), Err(Errno::Exists));
+    assert_eq!(office.question_count, 2);
+}
+
+#[test]
 fn k17_a_desk_that_has_restarted_still_knows_that_a_bin_has_gone() {
     let removals: [fn(&mut Station); 2] = [
         |desk| desk.unlink("p/bin.avb").unwrap(),
