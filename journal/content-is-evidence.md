@@ -19,7 +19,8 @@ Release 1 compared the contents afterwards, saw that none of the colleague's lin
 
 | The save | Outcome |
 |---|---|
-| Has lines that the colleague added, or rewrites the very lines that they replaced | It commits |
+| Has the lines or words that the colleague changed, and takes none back | It commits |
+| Changes the very words that they did, has some of their changes and not others, or is another text altogether | The colleague is told quietly |
 | Puts back all that they took out, or lacks all that they added and edits elsewhere | A conflict |
 | Has its own lines where theirs were added. Or it puts back as many lines as all three differ in, such as a time of saving, and edits elsewhere | A conflict, unless its process has loaded only the colleague's version. Then they are told |
 | Is exactly an earlier version | The same, and also spared if its process has a lock and has had no version. `git checkout` relies on what `git status` read |
@@ -46,8 +47,28 @@ The workstation sends such a save on a base that matches no version, so the hub 
 - A batch waits for its comparisons for as long as one ends every 15 seconds. The limit was 5 seconds for them all, which let a large outdated `rsync` through.
 - gzip, zip and Zstandard files are unpacked one comparison at a time, up to 32 MiB packed and 64 MiB unpacked. None of this was timed.
 
+## The second attempt
+
+A tester hid an outdated save behind today's date (Z73), and a review found that the manual had been weakened to match: the comparison called four doubtful cases honest, so after the saver's own load nobody was told.
+Now only a save that shows the colleague's work is silent. These were added.
+
+| Case | Evidence | What failed on paper |
+|---|---|---|
+| Both set a date, a time or a counter | Up to four such lines are left out, and the rest is graded again (`undoing/stamps.rs`) | Calling every partial undoing outdated. By its lines, that is just an honest save which puts back its author's name |
+| Both made another change alike | If the earlier version is not the saver's, it has none of their names, so putting back as much as is kept is outdated | Doing so for one line among many. A current frame or a selection comes back by chance |
+| Both changed one line | Its words show whether the colleague's are kept or put back (`undoing/words.rs`) | Counting words. `0.5`, `1.5`, `0.7` put back a zero |
+| A line stands where theirs was added | It commits if it has all their words, or most of a long line. If it has few of them, and its user has read an older version, it conflicts even after its own load | Any likeness. `edited by ann` is as like `edited by bob` when it is outdated as when it is an edit |
+| The saver has saved since the colleague | The save must undo that one too, and that one must still have had the colleague's work | Comparing with the colleague's version alone. Undoing their change in a second step would conflict |
+| The name was empty for a while | A workstation remembers the last colleague's version at each name that it knows | |
+
+A save that follows its own process's, or is made under a lock, is not compared with a colleague's earlier version, so autosaves cost nothing more. Any other save within 256 versions of a colleague's now asks for the history and reads up to six versions.
+Honest turns at one word, such as a counter without a lock, now give a quiet notice. So do those in a format that names its author's machine.
+
+Two faults of the first attempt were found meanwhile. Content made a conflict at Blender's scratch name, which brought [O146](bugs/O146-leftover-scratch-file-froze-saves.md) back. And `tar` names its user in every header, which outweighed a kept line (Z124).
+
 ## Left
 
-- An outdated save that changes the very line that the colleague replaced looks honest.
-- Nothing is compared if the saver's own user has saved since the colleague did, if the colleague's version is still queued on the same workstation, or if the name stayed empty for over two seconds.
+- An outdated save that changes the very words that the colleague did looks like an honest one, so they are only told.
+- An honest edit of a short line that they added conflicts if it was copied out and back. A save that deletes all that they added, and edits elsewhere, conflicts too (Z124). Each has the calls and the bytes of an outdated save.
+- Nothing is compared if the colleague's version is still queued on the same workstation. After the saver's own later save, content can only make a conflict: the colleague's version was replaced honestly, so they get no notice.
 - A restart of the mount forgets who made a lock file, which can only add a conflict.

@@ -13,5 +13,5 @@
 
 **Tests.** `z70_*` and `z72_*` in `programs/src/undoing.rs`. Z71 has no test here yet.
 
-**Left.** An outdated save that shares a change with the colleague's, such as today's date in a header, still commits with a notice (`known_bug_z73_*`).
+A shared date was dealt with in [the second attempt](../content-is-evidence.md#the-second-attempt), as was `tar` (Z124).
 By content it is just like an honest save that keeps their edit and puts back its author's name. Like lines with no unique line between them are still only counted.

@@ -1,6 +1,9 @@
 //! Whether a save leaves out all that a colleague changed. Then its program has thrown their version
 //! away, whatever it has read.
 
+mod stamps;
+mod words;
+
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
@@ -15,6 +18,8 @@ const MAX_DIFFERENT_LINES: usize = 1 << 21;
 const MAX_LINE_BYTES: usize = 1024;
 /// Short pieces of binary data are alike by chance, so one in this many proves nothing.
 const NOISE: usize = 32;
+/// Text of this length does not turn up in binary data by chance.
+const TELLING_BYTES: usize = 4;
 /// An honest save puts back the few lines that say who made it, and where.
 const PERSONAL_LINES: usize = 3;
 
@@ -60,6 +65,7 @@ pub fn compare_blocks<Id: Hash + Eq>(files: &[Layout<Id>; 3]) -> Comparison {
     let puts_back = bytes(|[old, theirs, new]| if theirs == 0 { old.min(new) } else { 0 }) > 0;
     let is_built_on_earlier = 2 * bytes(|[old, _, new]| old.min(new)) >= files[0].0;
     Comparison::Shows(match () {
+        () if has_theirs && puts_back => Suspicion::Unknown,
         () if has_theirs => Suspicion::None,
         () if puts_back => Suspicion::Strong,
         () if is_built_on_earlier => Suspicion::Weak,
@@ -68,8 +74,8 @@ pub fn compare_blocks<Id: Hash + Eq>(files: &[Layout<Id>; 3]) -> Comparison {
 }
 
 /// `theirs` took the place of `earlier`, and `new` takes the place of `theirs`. Each also has
-/// `common_bytes` that are left out here.
-pub fn undoes(files: [&[u8]; 3], common_bytes: u64) -> Suspicion {
+/// `common_bytes` that are left out here. If `earlier` `is_own`, it may name the saver or their machine.
+pub fn undoes(files: [&[u8]; 3], common_bytes: u64, is_own: bool) -> Suspicion {
     let [earlier, theirs, new] = files;
     if new == theirs {
         return Suspicion::None;
@@ -81,9 +87,37 @@ pub fn undoes(files: [&[u8]; 3], common_bytes: u64) -> Suspicion {
     let ends: &[u8] = if is_long { b"\n\0,;>}" } else { b"\n\0" };
     let lines = files.map(|it| pieces(it, ends));
     let Some(counts) = count(lines.clone()) else { return Suspicion::Unknown };
+    let kind = Kind { is_binary, is_own, is_mostly_common: common_bytes > earlier.len() as u64 };
+    let found = grade(lines.clone(), &counts, kind);
+    if is_binary
+        || found >= Suspicion::Likely
+        || Fates::of(counts.values()).kept > stamps::MAX_STAMPS
+    {
+        return found;
+    }
+    let stamps = &stamps::stamps(&counts);
+    let rest = lines.map(|it| it.filter(|it| !stamps.contains(it)));
+    match (!stamps.is_empty()).then(|| count(rest.clone())).flatten() {
+        Some(counts) if grade(rest, &counts, kind) >= Suspicion::Likely => Suspicion::Likely,
+        _ => found,
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Kind {
+    is_binary: bool,
+    is_own: bool,
+    is_mostly_common: bool,
+}
+
+fn grade<'a>(
+    lines: [impl Iterator<Item = &'a [u8]> + Clone; 3],
+    counts: &HashMap<&'a [u8], [usize; 3]>,
+    Kind { is_binary, is_own, is_mostly_common }: Kind,
+) -> Suspicion {
     let sum = |of: fn([usize; 3]) -> usize| counts.values().copied().map(of).sum::<usize>();
-    let is_built_on_earlier = common_bytes > earlier.len() as u64
-        || 2 * sum(|[old, _, new]| old.min(new)) >= sum(|[old, ..]| old).max(1);
+    let is_built_on_earlier =
+        is_mostly_common || 2 * sum(|[old, _, new]| old.min(new)) >= sum(|[old, ..]| old).max(1);
     let mut fates = Fates::of(counts.values());
     if fates.are_none() {
         // They have only moved lines, which changes their neighbours.
@@ -91,35 +125,64 @@ pub fn undoes(files: [&[u8]; 3], common_bytes: u64) -> Suspicion {
         let Some(pairs) = pairs else { return Suspicion::Unknown };
         fates = Fates::of(pairs.values());
     }
-    let is_in_their_place = || {
-        let places = places_of_new_lines(lines[1].clone(), &counts);
-        !places.is_disjoint(&places_of_new_lines(lines[2].clone(), &counts))
-    };
-    let in_place = (!is_binary).then(|| Fates::in_place(lines.clone(), &counts)).flatten();
+    let places = || [1, 2].map(|it| places_of_new_lines(lines[it].clone(), counts));
+    let in_place = (!is_binary).then(|| Fates::in_place(lines.clone(), counts)).flatten();
     let in_place = in_place.unwrap_or_default();
-    let unproven = if is_binary { Suspicion::Unknown } else { Suspicion::None };
-    let Fates { kept, dropped, put_back, rewritten, .. } = fates;
+    let Fates { kept, dropped, put_back, rewritten, own_changed, .. } = fates;
+    let has_their_work = || {
+        let mut kept =
+            counts.iter().filter(|(_, [old, theirs, new])| old < theirs && theirs <= new);
+        kept.any(|(it, _)| {
+            it.len() >= TELLING_BYTES && it.iter().all(|it| (b' '..=b'~').contains(it))
+        })
+    };
     if !in_place.are_none() && in_place.dropped + in_place.put_back == 0 {
         Suspicion::None
     } else if is_built_on_earlier && (kept > 0 || fates.are_none()) && in_place.are_reverted() {
         // It has made their change too, but in another place.
         Suspicion::Likely
-    } else if fates.are_none() || (kept > 0 && kept >= dropped) && kept * NOISE > put_back {
+    } else if fates.are_none() {
         Suspicion::None
-    } else if !is_built_on_earlier || kept * NOISE > put_back {
-        unproven
     } else if kept > 0 && !is_binary {
         // However many lines name its machine, an honest save puts them all back.
-        Suspicion::Likely
+        let is_outweighed = put_back >= if is_own { kept * NOISE } else { kept };
+        match () {
+            () if is_outweighed && is_built_on_earlier => Suspicion::Likely,
+            // Both may have made the change that it has.
+            () if put_back > 0 || dropped > rewritten => Suspicion::Unknown,
+            () => Suspicion::None,
+        }
+    } else if kept * NOISE > put_back {
+        if kept >= dropped { Suspicion::None } else { Suspicion::Unknown }
+    } else if is_binary && is_own && put_back > 0 && has_their_work() {
+        // An archive names whoever packed it in each of its headers.
+        Suspicion::Unknown
+    } else if put_back == 0 && rewritten > 0 && dropped > 0 && !is_binary {
+        let [theirs, own] = places();
+        let lacks_addition = dropped > rewritten && !theirs.is_subset(&own);
+        match words::of_rewritten_lines(counts) {
+            Suspicion::Unknown
+                if lacks_addition
+                    && is_built_on_earlier
+                    && (own_changed > 0 || !own.is_subset(&theirs)) =>
+            {
+                Suspicion::Likely
+            }
+            found => found,
+        }
+    } else if !is_built_on_earlier {
+        Suspicion::Unknown
     } else if put_back > 0 {
         fates.weigh_what_is_put_back()
     } else if rewritten > 0 {
         // What they only removed has stayed away.
-        if dropped == 0 { Suspicion::None } else { unproven }
-    } else if is_in_their_place() {
-        Suspicion::Likely
+        if dropped == 0 { Suspicion::None } else { Suspicion::Unknown }
     } else {
-        Suspicion::Strong
+        match places() {
+            [theirs, own] if theirs.is_disjoint(&own) => Suspicion::Strong,
+            _ if is_binary => Suspicion::Likely,
+            _ => words::of_displaced_lines(counts),
+        }
     }
 }
 
@@ -259,7 +322,13 @@ mod tests {
 
     fn compare(files: [&str; 3], separator: &str) -> Suspicion {
         let files = files.map(|it| it.replace(' ', separator));
-        undoes(files.each_ref().map(|it| it.as_bytes()), 0)
+        undoes(files.each_ref().map(|it| it.as_bytes()), 0, true)
+    }
+
+    /// Lines end at a bar.
+    fn compare_lines(files: [&str; 3], is_own: bool) -> Suspicion {
+        let files = files.map(|it| it.replace('|', "\n"));
+        undoes(files.each_ref().map(|it| it.as_bytes()), 0, is_own)
     }
 
     #[test]
@@ -273,11 +342,11 @@ mod tests {
             ("c a b", "a b c ann", Suspicion::Strong),
             ("a bob c", "a b c", Suspicion::Return),
             ("a b c bob", "a b c bob ann", Suspicion::None),
-            ("a bob c", "a ann c", Suspicion::None),
+            ("a bob c", "a ann c", Suspicion::Unknown),
             ("a c", "a c ann", Suspicion::None),
             ("c a b", "c a b ann", Suspicion::None),
-            ("bob a b c too", "a b c too", Suspicion::None),
-            ("a b c bob", "all new", Suspicion::None),
+            ("bob a b c too", "a b c too", Suspicion::Unknown),
+            ("a b c bob", "all new", Suspicion::Unknown),
             ("a b c", "a b c ann", Suspicion::None),
         ] {
             assert_eq!(compare(["a b c", theirs, new], "\n"), expected, "{theirs:?} {new:?}");
@@ -290,7 +359,7 @@ mod tests {
             (["9:00 a b c", "9:10 a bob c", "9:20 a b c ann"], Suspicion::Likely),
             (["9:00 a b c", "9:10 a bob c", "9:20 a bob c ann"], Suspicion::None),
             (["by=ann a b c", "by=bob a x c", "by=ann a y c"], Suspicion::Unknown),
-            (["by=ann a b c", "by=bob a x c", "by=ann a x c y"], Suspicion::None),
+            (["by=ann a b c", "by=bob a x c", "by=ann a x c y"], Suspicion::Unknown),
             (["by=ann on off off", "by=bob on on off", "by=ann on on off y"], Suspicion::Weak),
         ] {
             assert_eq!(compare(files, "\n"), expected, "{files:?}");
@@ -320,10 +389,81 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes for honest")]
-    fn known_bug_z73_a_date_that_both_have_set_hides_no_outdated_save() {
-        let shown = compare(["9th a b c d", "10th bob b c d", "10th a b c ann"], "\n");
-        assert_eq!(shown, Suspicion::Likely, "it passes for honest");
+    fn z73_a_date_or_a_count_that_both_have_set_hides_no_outdated_save() {
+        for [old, theirs, new] in [
+            ["9th", "10th", "10th"],
+            ["on 2027-01-07", "on 2027-01-10", "on 2027-01-10"],
+            ["on Thu Jan 7 2027", "on Sun Jan 10 2027", "on Sun Jan 10 2027"],
+            ["at 9:00", "at 9:10", "at 9:20"],
+        ] {
+            for (bobs, anns, is_outdated) in [
+                ("bob|b|c|d", "a|b|c|ann", true),
+                ("a|bob|b|c|d", "a|b|c|ann", true),
+                ("a|b|c|d|bob", "a|b|c|d|ann", true),
+                ("bob|b|c|d", "bob|b|c|ann", false),
+                ("bob|b|c|d", "ann|b|c|d", false),
+                ("a|b|c|d", "a|b|c|ann", false),
+            ] {
+                let files = [[old, "a|b|c|d"], [theirs, bobs], [new, anns]].map(|it| it.join("|"));
+                let shown = compare_lines(files.each_ref().map(String::as_str), true);
+                assert_eq!(shown >= Suspicion::Likely, is_outdated, "{files:?} {shown:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn z73_any_other_shared_change_is_told_and_only_ones_own_lines_may_be_put_back() {
+        let files = ["wip|a|b|c|d", "done|bob|b|c|d", "done|a|b|c|ann"];
+        assert_eq!(compare_lines(files, true), Suspicion::Unknown);
+        assert_eq!(compare_lines(files, false), Suspicion::Likely);
+    }
+
+    #[test]
+    fn k1_the_words_of_a_line_that_both_have_changed_decide() {
+        for (files, expected) in [
+            (["sh1,wip,ann", "sh1,done,ann", "sh1,wip,cat"], Suspicion::Likely),
+            (["sh1,wip,ann", "sh1,done,ann", "sh1,done,cat"], Suspicion::None),
+            (["sh1,wip,ann", "sh1,done,ann", "sh1,omit,ann"], Suspicion::Unknown),
+            (["gain 0.5", "gain 1.5", "gain 0.7"], Suspicion::Unknown),
+            (["cut it", "cut it now", "cut it later"], Suspicion::Unknown),
+            (["v1", "work", "v1!"], Suspicion::Likely),
+            (["1", "2", "3"], Suspicion::Unknown),
+        ] {
+            assert_eq!(compare_lines(files, true), expected, "{files:?}");
+        }
+    }
+
+    #[test]
+    fn k1_a_line_in_the_place_of_one_that_they_added_may_be_an_edit_of_it() {
+        let long = "redo the grade on this before friday";
+        for (bobs, anns, expected) in [
+            ("redo shot 7", "redo shot 7 (done)", Suspicion::Weak),
+            (long, &long.replace("friday", "monday"), Suspicion::Weak),
+            ("edited by bob", "edited by ann", Suspicion::Likely),
+            ("bob: redo shot 7", "ann: cut shot 9", Suspicion::VeryLikely),
+        ] {
+            let files = ["", bobs, anns].map(|it| format!("shot 1|shot 2|{it}"));
+            assert_eq!(
+                compare_lines(files.each_ref().map(String::as_str), true),
+                expected,
+                "{anns}"
+            );
+        }
+    }
+
+    #[test]
+    fn z124_an_archives_headers_prove_nothing_beside_a_line_that_is_kept() {
+        let pack = |user: &str, shots: &str| {
+            String::from_iter((0..40).map(|it| format!("f{it}\0{user}{it}\0"))) + shots
+        };
+        let (old, theirs) =
+            (pack("ann", "a|omit shot|b|c"), pack("bob", "a|omit shot|omit shot|c"));
+        for (shots, expected) in [
+            ("a|omit shot|omit shot|omit shot", Suspicion::Unknown),
+            ("a|omit shot|b|other", Suspicion::Strong),
+        ] {
+            assert_eq!(compare_lines([&old, &theirs, &pack("ann", shots)], true), expected);
+        }
     }
 
     #[test]
@@ -352,7 +492,7 @@ mod tests {
             ([&old, &theirs, &painted(&theirs, 500_000, 2)], Suspicion::None),
             ([&old, &theirs, &painted(&theirs, 0, 2)], Suspicion::Unknown),
         ] {
-            assert_eq!(undoes(files.map(|it| &it[..]), 0), expected);
+            assert_eq!(undoes(files.map(|it| &it[..]), 0, true), expected);
         }
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
-use rushes_drive::{Comparison, Replacement, Suspicion, compare_blocks, undoes};
+use rushes_drive::{Comparison, Precedents, Replacement, Suspicion, compare_blocks, undoes};
 use rushes_format::FileRef;
 use rushes_ledger::{Cursor, Query, Submission};
 use rushes_staging::{Snapshot, StoredFiles};
@@ -29,7 +29,7 @@ static UNPACKING: Semaphore = Semaphore::const_new(1);
 pub(crate) async fn review(parts: &Parts, batch: &mut [Submission]) {
     let all = parts.local.peek(|drive| {
         let all = batch.iter().enumerate();
-        Vec::from_iter(all.filter_map(|(at, it)| Some((at, drive.replacement(it)?))))
+        Vec::from_iter(all.filter_map(|(at, it)| Some((at, drive.replacement(it, batch)?))))
     });
     let mut undecided = BTreeSet::from_iter(0..all.len());
     let all = &all;
@@ -50,22 +50,39 @@ pub(crate) async fn review(parts: &Parts, batch: &mut [Submission]) {
 async fn suspicion(parts: &Parts, of: &Replacement) -> Option<Suspicion> {
     let query = |from: Cursor| {
         let from = if from == Cursor::default() { of.history_from.clone() } else { from };
-        Query::History { file: of.theirs.id, from }
+        Query::History { file: of.file, from }
     };
     let history = ask::pages(parts, query).await.ok()?;
-    let (mut strongest, comparisons) = parts.local.peek(|it| it.comparisons(of, &history));
+    let Precedents { suspicion: mut strongest, theirs, earlier } =
+        parts.local.peek(|it| it.precedents(of, &history))?;
     let fetcher = Fetcher(&parts.swarm, rushes_wire::Due::Save);
     let stored = StoredFiles::new(&fetcher);
-    for files in comparisons {
-        if strongest < Suspicion::Strong {
-            strongest = strongest.max(compare(&stored, files).await.unwrap_or(Suspicion::Unknown));
+    for (earlier, is_own) in earlier {
+        if strongest >= Suspicion::Strong {
+            break;
         }
+        let files = [earlier, of.own.unwrap_or(theirs), of.content];
+        let found = compare(&stored, files, is_own).await.unwrap_or(Suspicion::Unknown);
+        // People may undo their own work. It is the colleague's only if it still has theirs.
+        if let Some(own) = of.own
+            && (found < Suspicion::Likely
+                || compare(&stored, [earlier, theirs, own], true).await != Some(Suspicion::None))
+        {
+            continue;
+        }
+        strongest = strongest.max(found);
     }
     Some(strongest)
 }
 
-async fn compare(stored: &StoredFiles<'_, Fetcher<'_>>, files: [FileRef; 3]) -> Option<Suspicion> {
-    if let Some(suspicion) = compare_unpacked(stored, files).await {
+async fn compare(
+    stored: &StoredFiles<'_, Fetcher<'_>>,
+    files @ [earlier, theirs, new]: [FileRef; 3],
+    is_own: bool,
+) -> Option<Suspicion> {
+    if new == earlier && new != theirs {
+        return Some(Suspicion::Return);
+    } else if let Some(suspicion) = compare_unpacked(stored, files, is_own).await {
         return Some(suspicion);
     }
     let mut layouts = files.map(|it| (it.size, Vec::new()));
@@ -76,7 +93,7 @@ async fn compare(stored: &StoredFiles<'_, Fetcher<'_>>, files: [FileRef; 3]) -> 
         Comparison::Shows(suspicion) => Some(suspicion),
         Comparison::Differ { parts, common_bytes } => {
             let all = read(stored, files, parts).await?;
-            let compare = move || undoes(all.each_ref().map(Vec::as_slice), common_bytes);
+            let compare = move || undoes(all.each_ref().map(Vec::as_slice), common_bytes, is_own);
             spawn_blocking(compare).await.ok()
         }
     }
@@ -86,6 +103,7 @@ async fn compare(stored: &StoredFiles<'_, Fetcher<'_>>, files: [FileRef; 3]) -> 
 async fn compare_unpacked(
     stored: &StoredFiles<'_, Fetcher<'_>>,
     files: [FileRef; 3],
+    is_own: bool,
 ) -> Option<Suspicion> {
     files.iter().all(|it| it.size <= MAX_PACKED_BYTES).then_some(())?;
     let starts = |most: u64| files.map(|it| Vec::from_iter(Some(0..it.size.min(most))));
@@ -95,7 +113,7 @@ async fn compare_unpacked(
     let compare = move || {
         let _turn = turn;
         let [earlier, theirs, new] = packed.map(|it| unpack(&it));
-        Some(undoes([&earlier?, &theirs?, &new?], 0))
+        Some(undoes([&earlier?, &theirs?, &new?], 0, is_own))
     };
     spawn_blocking(compare).await.ok()?
 }

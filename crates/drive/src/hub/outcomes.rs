@@ -79,14 +79,12 @@ impl Drive {
                 && it.put().is_none_or(|it| it.base == Base::Nothing)
         };
         used.any(|version| {
-            self.judge().was_overtaken(version)
-                || op.places().any(|at| {
-                    let earlier = names.before(&at.spot(), turn).map(|it| &self.queue.ops[&it]);
-                    earlier
-                        .rev()
-                        .find(|it| it.filling().is_some())
-                        .is_some_and(|it| is_creation(it, version))
-                })
+            op.places().any(|at| {
+                let earlier = names.before(&at.spot(), turn).map(|it| &self.queue.ops[&it]);
+                let last = earlier.rev().find(|it| it.filling().is_some());
+                last.is_some_and(|it| is_creation(it, version))
+                    || self.judge().was_overtaken(&at.spot(), version)
+            })
         })
     }
 
@@ -97,9 +95,9 @@ impl Drive {
             return;
         };
         if self.queue.last_at(&at.spot()).is_some()
-            || self.drafts.at(&at.spot()).any(|it| it.1.dirty)
+            || self.drafts.at(&at.spot()).any(|it| it.1.dirty || it.1.mark.is_some())
         {
-            self.judge_mut().note_overtaken(version);
+            self.judge_mut().note_overtaken(&at.spot(), version);
         }
         for turn in Vec::from_iter(self.queue.index.names.all(&at.spot())) {
             if versions_used_by(&self.queue.ops[&turn]).any(|it| it == version)

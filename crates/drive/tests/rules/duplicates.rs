@@ -209,3 +209,53 @@ fn y14_a_save_whose_first_step_came_before_the_verdict_conflicts() {
     sync(&mut b, &mut a);
     assert_eq!((a.peek("p/f"), a.sides("p")), ("same".into(), vec!["proxy".into()]));
 }
+
+/// Bob's file is on its way to the hub, while he deletes it and makes it again.
+#[test]
+fn y14_making_ones_own_again_before_the_verdict_takes_nobodys_file() {
+    for restarts in [false, true] {
+        let (hub, [(mut a, _), (mut b, bob)]) = both_create("p/f", Style::Truncate);
+        let (again, mut closed) = (process(), None);
+        b.divert_next_batch = true;
+        b.connect();
+        b.run();
+        b.unlink_as(&bob, "p/f").unwrap();
+        b.answer_only_first_after(|b| {
+            closed = (!restarts).then(|| b.open_empty(&again, "p/f").unwrap());
+            closed.iter().for_each(|it| _ = (b.put(it, "same"), b.flush(&again, it, false)));
+        });
+        match &closed {
+            Some(opened) => b.release(opened),
+            None => {
+                b.disconnect();
+                b.write(&again, "p/f", "same");
+                b.restart();
+                b.connect();
+            }
+        }
+        _ = b.save(&again, "p/f", "proxy", Style::Truncate);
+        sync(&mut b, &mut a);
+        assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("same".into(), 1), "{restarts}");
+    }
+}
+
+#[test]
+fn y14_renaming_one_that_a_colleague_has_deleted_takes_no_later_twin() {
+    let (hub, mut a, mut b) = pair();
+    let (mut c, ann) = (third(&hub), process());
+    assert!(c.names("p").is_empty());
+    c.disconnect();
+    c.write(&process(), "p/f", "same");
+    a.write(&ann, "p/f", "same");
+    sync(&mut a, &mut b);
+    b.peek("p/f");
+    [&mut a, &mut b].into_iter().for_each(Station::disconnect);
+    a.rename(&ann, "p/f", "p/g").unwrap();
+    b.unlink("p/f").unwrap();
+    for station in [&mut c, &mut b, &mut a] {
+        station.connect();
+        station.sync();
+    }
+    c.sync();
+    assert_eq!(["p/f", "p/g"].map(|it| c.peek(it)), ["same"; 2]);
+}

@@ -417,6 +417,19 @@ fn k1_content_is_compared_with_another_users_save_and_never_with_ones_own() {
         a.divert_next_batch = true;
         a.write(&ann, "p/f", "undone");
         a.run();
-        assert_eq!(a.drive.replacement(&a.diverted[0]).is_some(), is_bobs, "{style:?}");
+        assert_eq!(a.drive.replacement(&a.diverted[0], &[]).is_some(), is_bobs, "{style:?}");
     }
+}
+
+#[test]
+fn o146_content_makes_no_conflict_at_a_scratch_name() {
+    let ((_hub, mut a, mut b), ann) = (pair_with_file(), process());
+    a.write(&ann, "p/f@", "refused");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f@", "refused too");
+    sync(&mut b, &mut a);
+    a.divert_next_batch = true;
+    a.write(&ann, "p/f@", "refused");
+    a.sync();
+    assert!(a.drive.replacement(&a.diverted[0], &[]).is_none_or(|it| it.is_exempt));
 }

@@ -59,6 +59,17 @@ impl<T: TablesMut> Step<'_, T> {
         twins.contains(&seen) || (seen == stored.entry.made_by && !twins.is_empty())
     }
 
+    /// Whether `seen` was one, until a colleague deleted it. Its rename still takes no other.
+    pub(super) fn is_dropped_twin(&self, op: &Op, stored: &Stored, seen: &Version) -> bool {
+        let entry = &stored.entry;
+        self.rules >= Rules::Ninth
+            && seen.op != entry.made_by
+            && seen.kind.took_effect()
+            && seen.content.as_ref() == Some(&entry.content)
+            && objection(op, stored, None).is_none()
+            && self.twins_if_duplicate(entry).is_some()
+    }
+
     /// The file no longer stands for that twin.
     pub(super) fn drop_twin(&mut self, old: &Stored, twin: OpId) {
         let (mut stored, mut twins) = (old.clone(), self.take_twins(&old.entry));

@@ -68,7 +68,8 @@ impl<T: TablesMut> Step<'_, T> {
                 self.save_late_as(op, from, &seen, &site, to)
             }
             (_, None)
-                if self.leaves_twins(op, &stored, from)
+                if (self.leaves_twins(op, &stored, from)
+                    || self.is_dropped_twin(op, &stored, &seen))
                     && self.is_at(&stored, &start, &from.at.name) =>
             {
                 self.move_twin(op, (from, &stored), &seen, (&site, to))

@@ -159,22 +159,25 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// The earlier twins of the file's current version.
     pub(super) fn twins_of(&self, file: &Entry) -> Vec<OpId> {
-        let twins = self.tables.row::<Owners>(&keys::owners(file.made_by)).and_then(|it| it.twins);
-        twins.filter(|it| it.0 == file.id).map_or(Vec::new(), |it| it.1)
+        self.twins_if_duplicate(file).unwrap_or_default()
+    }
+
+    /// Set if the current version came as a duplicate, even once all its twins have gone.
+    pub(super) fn twins_if_duplicate(&self, file: &Entry) -> Option<Vec<OpId>> {
+        let twins = self.tables.row::<Owners>(&keys::owners(file.made_by))?.twins;
+        twins.filter(|it| it.0 == file.id).map(|it| it.1)
     }
 
     pub(super) fn take_twins(&mut self, file: &Entry) -> Vec<OpId> {
-        let twins = self.twins_of(file);
-        if !twins.is_empty() {
+        let twins = self.twins_if_duplicate(file);
+        if twins.is_some() {
             self.edit_owners(file.made_by, |it| it.twins = None);
         }
-        twins
+        twins.unwrap_or_default()
     }
 
     pub(super) fn set_twins(&mut self, file: &Entry, twins: Vec<OpId>) {
-        if !twins.is_empty() {
-            self.edit_owners(file.made_by, |it| it.twins = Some((file.id, twins)));
-        }
+        self.edit_owners(file.made_by, |it| it.twins = Some((file.id, twins)));
     }
 
     /// `new` is about to be stored.

@@ -15,7 +15,7 @@ use crate::state::bases::{Departure, Extent, Memory, News, Origin, Owner, Record
 use crate::state::behind::{Behind, Guarded};
 use crate::state::drafts::{Basis, Draft, Unread};
 use crate::state::party::Party;
-use crate::{Caller, DraftId, HandleId, Judge, Now, Reach, Shown, spot_of};
+use crate::{Caller, DraftId, HandleId, Judge, Missed, Now, Reach, Shown, spot_of};
 
 /// What is known at a path by the first of a caller's owners that knows anything there.
 pub(crate) struct Knowledge {
@@ -38,6 +38,7 @@ impl Judge {
             return;
         }
         let is_missed = self.is_left_out(entry);
+        let missed = (entry.author.machine != self.machine()).then(|| Missed::of(entry));
         let missed_render = entry.purpose == Purpose::Render;
         let missed_link = matches!(entry.content, Content::Symlink(_));
         let missed_empty = entry.content == Content::Empty;
@@ -59,6 +60,7 @@ impl Judge {
                 &sides,
                 &rivals,
             );
+            memory.missed = missed.or(memory.missed);
             if is_missed {
                 (memory.informed, memory.saved_by) = (Vec::new(), None);
             }

@@ -13,9 +13,6 @@ use crate::state::loads::{Load, Share};
 use crate::state::party::Party;
 use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, LostUnread, Now, Reach, Reading};
 
-/// Only saves that are under way need one.
-const MAX_OVERTAKEN: usize = 256;
-
 /// What becomes of a version.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
@@ -102,14 +99,13 @@ impl Judge {
     }
 
     /// The hub has made the new file `version` part of another, and programs here have moved on from it
-    /// without seeing that. Forgetting this can only turn a conflict into a notice.
-    pub fn note_overtaken(&mut self, version: OpId) {
-        self.loads.overtaken.truncate(MAX_OVERTAKEN - 1);
-        self.loads.overtaken.push_front(version);
+    /// without seeing that.
+    pub fn note_overtaken(&mut self, spot: &Spot, version: OpId) {
+        self.bases.update(spot, &[], |memory| memory.overtaken = Some(version));
     }
 
-    pub fn was_overtaken(&self, version: OpId) -> bool {
-        self.loads.overtaken.contains(&version)
+    pub fn was_overtaken(&self, spot: &Spot, version: OpId) -> bool {
+        self.bases.get(spot, &[]).overtaken == Some(version)
     }
 
     /// However little, by any of those users.

@@ -96,6 +96,7 @@ impl Judge {
             memory.saved_by.take_if(|_| memory.records.is_empty());
             memory.leads.retain(|it| self.has_bases_to_pass(it));
             memory.forget_expired(now, unstepped_ns);
+            memory.forget_news_if_unknown();
             match memory == Memory::default() {
                 true => drop(self.bases.names.remove(&key)),
                 false => self.bases.names.insert(key.clone(), memory),

@@ -1,12 +1,12 @@
 //! A program that reads a file under a lock, and then saves it, is taking its turn. What it writes may
 //! well undo the last turn, as a queue's worker or a flag's toggler does, and is no sign of an old copy.
 
-use rushes_ledger::{OpId, Place, Proof};
+use rushes_ledger::{Holding, OpId, Place, Proof, Spot};
 
 use super::bases::family;
-use crate::state::bases::{Extent, Owner};
+use crate::state::bases::{Extent, Memory, Owner, Record};
 use crate::state::loads::{Load, LockFile};
-use crate::{Caller, Judge, Now};
+use crate::{Caller, Judge, Missed, Now};
 
 /// Forgetting one can only add a conflict.
 const MAX_LOCK_FILES: usize = 64;
@@ -68,9 +68,16 @@ impl Judge {
         place: &Place,
         base: Option<OpId>,
     ) {
-        let Some(base) = base.filter(|it| self.was_read(*it, &proof.uids)) else { return };
+        let Some(base) = base else { return };
         let memory =
             self.bases.get(&place.spot(), &Vec::from_iter(makers.iter().map(|it| it.process)));
+        if memory.missed.is_some_and(|it| it.version != base) {
+            let holdings = makers.iter().map(|by| self.holding(now, by, (place, &memory), base));
+            proof.over_own_save = holdings.flatten().max_by_key(|it| *it == Holding::Anything);
+        }
+        if !self.was_read(base, &proof.uids) {
+            return;
+        }
         for by in makers {
             let (family, has_lock) = (family(by), self.has_lock_for(by, place));
             let mut reads = self.loads.of(base, by.uid).filter(|it| it.is_under_lock);
@@ -82,6 +89,35 @@ impl Judge {
             // It cannot be saving an old copy, and may rely on what an earlier run has read, as git does.
             proof.is_deliberate |= holds_nothing && self.has_own_lock_file_open(by);
         }
+    }
+
+    /// `None` if the caller goes on from its own save, or is taking a turn.
+    fn holding(
+        &self,
+        now: Now,
+        by: &Caller,
+        (place, memory): (&Place, &Memory),
+        base: OpId,
+    ) -> Option<Holding> {
+        let has_base = |it: &Record| it.base.version() == Some(base);
+        let own = memory.of(Owner::Process(by.process), now).filter(has_base);
+        let is_unread = memory.of(Owner::User(by.uid), now).is_some_and(|it| it.is_own_save);
+        let holds_older = own.is_some_and(|it| it.held_another);
+        match own {
+            Some(_) if is_unread => None,
+            _ if !holds_older && self.has_lock_for(by, place) => None,
+            Some(own) if !holds_older && own.held() == Extent::Most => Some(Holding::OnlyItsBase),
+            _ => Some(Holding::Anything),
+        }
+    }
+
+    pub fn last_missed(&self, spot: &Spot) -> Option<Missed> {
+        self.bases.get(spot, &[]).missed
+    }
+
+    /// Whether one of those users has read `version` since reading an older one, and not saved between.
+    pub fn was_read_after_older(&self, version: OpId, uids: &[u32]) -> bool {
+        uids.iter().any(|uid| self.loads.of(version, *uid).any(|it| it.has_older))
     }
 
     fn has_own_lock_file_open(&self, caller: &Caller) -> bool {

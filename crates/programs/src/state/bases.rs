@@ -19,7 +19,7 @@ use self::spilled::Meanwhile;
 pub(crate) use self::spilled::News;
 use super::behind::Behind;
 use super::party::Party;
-use crate::{Caller, NodeId, ProcessId};
+use crate::{Caller, Missed, NodeId, ProcessId};
 
 /// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
 const MAX_RECORDS_IN_ROW: usize = 64;
@@ -256,6 +256,12 @@ pub(crate) struct Memory {
     /// The last version that several programs made between them, so that none of them speaks for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub joint_save: Option<OpId>,
+    /// It stays when that version has been deleted, or saved over here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missed: Option<Missed>,
+    /// A new file that programs were already changing when the hub put it into a colleague's equal one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overtaken: Option<OpId>,
     /// Earliest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub away: Vec<Away>,
@@ -362,6 +368,13 @@ impl Memory {
         self.moved = None;
     }
 
+    /// It matters only while a program here may yet save at the name by what it knew.
+    pub fn forget_news_if_unknown(&mut self) {
+        if self.records.is_empty() && self.departure.is_none() {
+            (self.missed, self.overtaken) = (None, None);
+        }
+    }
+
     fn shift_terms(&mut self, by_ns: i64) {
         let records = self.records.iter_mut().flat_map(|it| &mut it.until_ns);
         let ends = self.misses.iter_mut().map(|(_, until_ns)| until_ns).chain(records);
@@ -452,6 +465,7 @@ impl Bases {
         memory.shift_terms(-self.steps.total_ns());
         memory.saved_by.take_if(|_| memory.records.is_empty());
         memory.joint_save.take_if(|_| memory.records.is_empty());
+        memory.forget_news_if_unknown();
         let key = (spot.folder, spot.key.clone());
         if memory == Memory::default() {
             self.names.remove(&key);
@@ -475,6 +489,8 @@ impl Bases {
                 memory.earlier.extend(copied.earlier);
                 memory.copy = copied.copy.or(memory.copy);
                 memory.joint_save = copied.joint_save.or(memory.joint_save);
+                memory.missed = copied.missed.or(memory.missed);
+                memory.overtaken = copied.overtaken.or(memory.overtaken);
                 memory.emptier = copied.emptier.or(memory.emptier);
                 memory.departure = copied.departure.or(memory.departure);
             });

@@ -79,20 +79,13 @@ pub(crate) struct Loads {
     rows: DiskTable<b'H', u64, (), Vec<Load>>,
     /// Those under which a read may be made, latest first. A restart forgets them.
     pub lock_files: VecDeque<LockFile>,
-    /// New files that programs were already changing when the hub put them into another file.
-    pub overtaken: VecDeque<OpId>,
     /// The latest changes that one Unix user has made alone, and who that was.
     pub makers: VecDeque<(OpId, u32)>,
 }
 
 impl Loads {
     pub fn new(disk: Arc<dyn StoredRows>) -> Self {
-        Self {
-            rows: DiskTable::new(disk),
-            lock_files: VecDeque::new(),
-            overtaken: VecDeque::new(),
-            makers: VecDeque::new(),
-        }
+        Self { rows: DiskTable::new(disk), lock_files: VecDeque::new(), makers: VecDeque::new() }
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {

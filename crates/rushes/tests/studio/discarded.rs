@@ -129,7 +129,39 @@ fn k1_an_edit_of_the_same_line_a_revert_and_a_turn_under_a_lock_commit() {
         ("late", [first, edit, "cksum $F; echo ann >> $L; flock job cp $L $F"]),
     ];
     let warned = vec!["added", "reverted", "flocked", "guarded"];
-    assert_eq!(outcomes(&cases), [vec!["late"], warned, vec![]]);
+    assert_eq!(outcomes(&cases), [vec!["late"], warned, vec!["same"]]);
+}
+
+#[test]
+fn k1_an_outdated_save_conflicts_after_a_shared_date_a_later_save_or_a_slow_refill() {
+    let (first, edit) = ("(echo on 01-09; seq 500) > $L; cp $L $F", "sed -i s/^70$/bob/ $F");
+    let (date, stale) = ("sed -i s/01-09/01-10/", "sed -i s/^90$/ann/ $L");
+    let (own, backed_up) = ("sed -i s/^80$/own/ $F", python(COMPARE_AND_COPY));
+    let cases = [
+        (
+            "dated",
+            [
+                first,
+                &format!("{date} $F; {edit}"),
+                &format!("{date} $L; {stale}; cksum $F; cp $L $F"),
+            ],
+        ),
+        ("later", [first, edit, &format!("{stale}; {own}; cp $L $F")]),
+        ("refilled", [first, edit, &format!("{stale}; cksum $F; rm $F; sleep 4; cp $L $F")]),
+        (
+            "appended",
+            [
+                &format!("{first}; cksum $F"),
+                "echo bob was here >> $F",
+                &format!("echo ann too >> $L; {backed_up}"),
+            ],
+        ),
+        ("extended", [first, "echo bob >> $F", "cp $F $L; sed -i 's/bob/bob ok/' $L; cp $L $F"]),
+        ("honest", [first, edit, &format!("{own}; cp $F $L; {stale}; cp $L $F; {date} $F")]),
+        ("undone", [first, edit, "sed -i s/bob/own/ $F; cp $L $F"]),
+    ];
+    let conflicts = vec!["dated", "later", "refilled", "appended"];
+    assert_eq!(outcomes(&cases), [conflicts, vec!["extended"], vec!["undone"]]);
 }
 
 #[test]

@@ -535,14 +535,14 @@ fn u28_a_watch_of_a_tree_hears_of_changes_in_the_folders_below() {
 }
 
 #[test]
-fn known_bug_u4_a_stale_save_wins_after_a_preview() {
+fn u4_a_stale_save_conflicts_after_a_preview() {
     let (gateway, _studio, a, b) = Gateway::up();
     share(&b, &a, ["p/f"]);
     let steps = "ann = Client(ANN); stale = ann.get('f'); colleague('printf work > f')
 ann.get('f'); ann.put('f', stale + b'!'); sync()";
     gateway.play(&a, &b, steps);
     sync(&a, &b);
-    assert_eq!(story(&b, "p/f"), ["v1", "work", "v1!"]);
+    assert_eq!(both(&b, "p/f"), ["work", "v1!"]);
 }
 
 #[test]
