@@ -121,7 +121,7 @@ fn x2_it_grants_no_load_and_needs_the_moved_version_to_exist() {
 
 #[test]
 fn x2_a_copy_that_makes_a_backup_on_its_way_is_no_publisher() {
-    for ending in ["~", ".~1~", ".bak", ".orig"] {
+    for ending in ["~", ".~1~", ".bak", ".orig", ".sav", "_old2"] {
         let (hub, mut a, mut b) =
             after_two_turns(Way::LastingName, |a| a.write(&process(), FILE, "one"));
         let copier = process();
@@ -147,4 +147,16 @@ fn y19_reading_back_what_it_has_written_leaves_a_publisher_one() {
         assert_eq!(hub.conflicts().is_empty(), !is_read_by_another, "{way:?}");
         assert_eq!(b.peek(FILE), if is_read_by_another { "two" } else { "three" }, "{way:?}");
     }
+}
+
+#[test]
+fn y19_an_editor_that_loads_its_own_save_is_no_installer() {
+    let (hub, mut a, mut b) = after_two_turns(Way::LastingName, |a| {
+        let editor = process();
+        a.write(&editor, FILE, "one");
+        a.read(&editor, FILE);
+    });
+    a.save(&process(), FILE, "stale", Style::Blender).unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "two".into()));
 }

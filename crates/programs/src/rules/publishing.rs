@@ -22,19 +22,34 @@ impl Judge {
     ) -> Option<Basis> {
         let (spot, formers) = (place.spot(), self.formers_of(place));
         let here = self.bases.get(&spot, &family(caller));
-        let (version, replaced) = match here.moved.filter(|it| it.by == caller.process) {
+        let (version, replaced, may_read_back) = match here
+            .moved
+            .filter(|it| it.by == caller.process)
+        {
             Some(moved) => {
                 let kept = self.shown_as(moved.node)?;
                 (kept.place.spot() != spot && kept.has_content() && !is_backup(&kept.place, place))
-                    .then_some((moved.version, None))?
+                    .then_some((
+                        moved.version,
+                        None,
+                        !kept.place.name.is_backup_of(&place.name)
+                            || is_rotated(&kept.place, place),
+                    ))?
             }
-            None if target.is_none() && !self.was_emptied_here(&spot) => {
-                (self.moved_with_folder(caller, &formers, &place.name)?, Some(formers[0].folder))
-            }
+            None if target.is_none() && !self.was_emptied_here(&spot) => (
+                self.moved_with_folder(caller, &formers, &place.name)?,
+                Some(formers[0].folder),
+                true,
+            ),
             None => return None,
         };
         let is_publisher = target.is_none_or(|it| it.version == version)
-            && self.has_only_users_saves(caller, Some(here), &formers, &place.name);
+            && self.has_only_users_saves(
+                caller,
+                Some(here),
+                (&formers, &place.name),
+                may_read_back,
+            );
         is_publisher.then(|| Basis {
             replaced,
             starts_afresh: true,
@@ -51,7 +66,7 @@ impl Judge {
         name: &Name,
     ) -> Option<OpId> {
         let version = self.moved_with_folder(caller, formers, name)?;
-        self.has_only_users_saves(caller, None, formers, name).then_some(version)
+        self.has_only_users_saves(caller, None, (formers, name), true).then_some(version)
     }
 
     fn moved_with_folder(&self, caller: &Caller, formers: &[Former], name: &Name) -> Option<OpId> {
@@ -64,22 +79,21 @@ impl Judge {
         &self,
         caller: &Caller,
         here: Option<Memory>,
-        formers: &[Former],
-        name: &Name,
+        (formers, name): (&[Former], &Name),
+        may_read_back: bool,
     ) -> bool {
         let (family, user) = (family(caller), Owner::User(caller.uid));
         let earlier =
             formers.iter().map(|it| it.narrow(self.bases.get(&spot_of(it.folder, name), &family)));
         let memories = Vec::from_iter(here.into_iter().chain(earlier));
         let is_own = |owner| matches!(owner, Owner::Process(it) if family.contains(&it));
+        let has_read =
+            |it: &Behind| if may_read_back { it.has_read_others() } else { it.is_reader };
         let holds_version = |memory: &Memory| {
-            memory
-                .behind
-                .iter()
-                .any(|it| is_own(it.owner) || (it.owner == user && it.has_read_others()))
+            memory.behind.iter().any(|it| is_own(it.owner) || (it.owner == user && has_read(it)))
                 || memory.records.iter().any(|it| {
                     (is_own(it.owner) && it.origin != Origin::Missing)
-                        || (it.owner == user && Behind::of(it).has_read_others())
+                        || (it.owner == user && has_read(&Behind::of(it)))
                 })
         };
         memories.iter().any(|it| it.behind_of(user).is_some())
@@ -87,7 +101,23 @@ impl Judge {
     }
 }
 
-/// `cp --backup` makes one on its way to an ordinary save. A plain number is a rotated log's.
+/// `cp --backup` makes one on its way to an ordinary save, by adding any ending to the name. A plain
+/// number, or a date, is a rotated log's.
 fn is_backup(kept: &Place, of: &Place) -> bool {
-    kept.name.is_backup_of(&of.name) && !kept.name.as_bytes().last().is_some_and(u8::is_ascii_digit)
+    let ending = kept.name.as_bytes().strip_prefix(of.name.as_bytes());
+    let is_number = |it: &[u8]| {
+        it.last().is_some_and(u8::is_ascii_digit) && !it.iter().any(u8::is_ascii_alphabetic)
+    };
+    match ending.filter(|_| kept.folder == of.folder) {
+        Some(ending) => !is_number(ending),
+        None => {
+            kept.name.is_backup_of(&of.name)
+                && !kept.name.as_bytes().last().is_some_and(u8::is_ascii_digit)
+        }
+    }
+}
+
+/// As `log.1` is. An editor that has loaded its own save makes `scene1` at its next.
+fn is_rotated(kept: &Place, of: &Place) -> bool {
+    kept.name.as_bytes().strip_prefix(of.name.as_bytes()).is_some_and(|it| it.starts_with(b"."))
 }
