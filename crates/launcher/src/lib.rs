@@ -4,12 +4,15 @@
 //! holds. It never touches the drive. `policy` says what follows each worker.
 
 mod channel;
+mod ending;
 mod letting_go;
 mod link;
 mod policy;
 mod rehearsal;
 mod running;
 
+pub use crate::ending::{ENDING_COMMAND, end_dead_mount, provide_for_ending};
+pub use crate::letting_go::fail_requests;
 pub use crate::link::{Kept, Link};
 pub use crate::rehearsal::is_rehearsal;
 pub use crate::running::{AFTER_RESTART, CRASHED, launch};

@@ -3,13 +3,20 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::SigSet;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Signal, getppid, set_parent_process_death_signal};
 
 use crate::channel::{self, KEEP, LEAVING, MARK, SERVING};
+use crate::ending::Ender;
 use crate::rehearsal::rehearse;
+
+/// In a worker's environment, if it is the connection's last.
+pub(crate) const WINDING_UP: &str = "RUSHES_WINDING_UP";
+/// Likewise, the program that the launcher would have run, if it has had to run the last one again.
+pub(crate) const INSTEAD_OF: &str = "RUSHES_INSTEAD_OF";
 
 /// The device is never kept without the record: the kernel's numbers would then mean other files.
 #[derive(Debug)]
@@ -23,6 +30,7 @@ pub struct Link {
     socket: OwnedFd,
     /// As it was at the start. Linux marks the name of a program that has been replaced.
     program: PathBuf,
+    ender: OnceLock<Ender>,
     /// What the last worker left.
     pub inherited: Option<Kept>,
 }
@@ -40,7 +48,12 @@ impl Link {
         SigSet::empty().thread_set_mask()?;
         set_parent_process_death_signal(Some(Signal::KILL))?;
         let (_, inherited) = channel::receive(&socket)?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let link = Self { socket, program: std::env::current_exe()?, inherited };
+        let program = match std::env::var_os(INSTEAD_OF) {
+            // Linux has named this process after the launcher's descriptor.
+            Some(program) => nix::sys::prctl::set_name(c"rushes").map(|()| program.into())?,
+            None => std::env::current_exe()?,
+        };
+        let link = Self { socket, program, ender: OnceLock::new(), inherited };
         // This fails if the launcher died too early for that signal.
         match &link.inherited {
             Some(kept) => link.keep(kept.device.as_fd(), kept.record.as_fd())?,
@@ -56,7 +69,19 @@ impl Link {
 
     /// The connection is to end with this process.
     pub fn let_go(&self) -> io::Result<()> {
-        channel::send(&self.socket, KEEP, &[])
+        channel::send(&self.socket, KEEP, &[])?;
+        self.ender.get().inspect(|it| it.note_no_successor());
+        Ok(())
+    }
+
+    /// If so, this process is to serve nothing. The launcher mounts afresh when it has ended.
+    pub fn is_winding_up(&self) -> bool {
+        std::env::var_os(WINDING_UP).is_some()
+    }
+
+    /// Sees to it that the connection ends with this process if the launcher does not keep it.
+    pub fn provide_for_ending(&self, device: BorrowedFd) -> io::Result<()> {
+        Ender::start(device, getppid()).map(|it| _ = self.ender.set(it))
     }
 
     pub fn note_serving(&self) -> io::Result<()> {

@@ -21,9 +21,11 @@ pub(crate) struct Ending {
     pub is_stopping: bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Next {
     TakeOver,
+    /// A last worker keeps what programs have stored through mappings, and serves nothing.
+    WindUp,
     /// Programs get ENOTCONN for what they have open.
     MountAfresh,
     Exit,
@@ -32,10 +34,14 @@ pub(crate) enum Next {
 #[derive(Default)]
 pub(crate) struct Policy {
     crashes: VecDeque<Duration>,
+    is_winding_up: bool,
 }
 
 impl Policy {
     pub fn decide(&mut self, now: Duration, ending: Ending) -> Next {
+        if std::mem::take(&mut self.is_winding_up) {
+            return Next::MountAfresh;
+        }
         self.crashes.retain(|it| now - *it < CRASH_MEMORY);
         self.crashes.extend((!ending.was_planned).then_some(now));
         // One that is to stop is still taken over, since only a worker can stop cleanly.
@@ -43,6 +49,10 @@ impl Policy {
             return Next::TakeOver;
         }
         self.crashes.clear();
+        if ending.is_kept && !ending.was_late && !ending.is_stopping {
+            self.is_winding_up = true;
+            return Next::WindUp;
+        }
         let has_crashed = ending.is_kept || (ending.has_served && ending.was_by_signal);
         if has_crashed && !ending.is_stopping { Next::MountAfresh } else { Next::Exit }
     }
@@ -64,8 +74,8 @@ mod tests {
 
     #[test]
     fn only_the_third_crash_within_a_minute_ends_the_connection() {
-        let crashes = [0, 30, 61, 62, 63].map(|second| (second, crash()));
-        assert_eq!(after(&crashes), [TakeOver, TakeOver, TakeOver, MountAfresh, TakeOver]);
+        let crashes = [0, 30, 61, 62, 62, 63].map(|second| (second, crash()));
+        assert_eq!(after(&crashes), [TakeOver, TakeOver, TakeOver, WindUp, MountAfresh, TakeOver]);
     }
 
     #[test]

@@ -1,12 +1,14 @@
 //! The launcher's own life: one worker after another, until one stops cleanly.
 
 use std::ffi::OsString;
-use std::os::fd::{AsFd, OwnedFd};
+use std::fs::{File, Metadata};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
@@ -18,6 +20,7 @@ use nix::unistd::Pid;
 use crate::Kept;
 use crate::channel::{self, KEEP, LEAVING, MARK, SERVING};
 use crate::letting_go::let_go;
+use crate::link::{INSTEAD_OF, WINDING_UP};
 use crate::policy::{Ending, Next, Policy};
 
 /// A shell command in this variable is run whenever a worker has been replaced.
@@ -37,6 +40,8 @@ struct Launcher {
     kept: Option<Kept>,
     /// See [`loaders_paths`].
     loaders_paths: Vec<(&'static str, OsString)>,
+    /// That of the last worker which served. Its file may have been replaced or removed.
+    last_program: Option<File>,
     is_stopping: bool,
     hooks: Vec<Child>,
     /// Dead workers that still have a thread inside the kernel.
@@ -55,36 +60,33 @@ pub fn launch(other_program: impl Fn() -> Option<PathBuf>) -> Result<ExitCode> {
         signals,
         kept: None,
         loaders_paths: loaders_paths(),
+        last_program: None,
         is_stopping: false,
         hooks: Vec::new(),
         stuck: Vec::new(),
     };
-    let (began, mut policy, mut is_successor) = (Instant::now(), Policy::default(), false);
+    let (began, mut policy, mut next) = (Instant::now(), Policy::default(), None);
     loop {
-        let (mut worker, socket) = launcher.start(other_program().as_ref().unwrap_or(&program))?;
-        if let Some(command) = env::var_os(AFTER_RESTART).filter(|_| is_successor) {
-            let hook = Command::new("sh").arg("-c").arg(command).stdin(Stdio::null()).spawn();
-            launcher.hooks.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));
+        let program = other_program().unwrap_or_else(|| program.clone());
+        let mut outcome = launcher.run(&program, false, next);
+        let has_served = outcome.as_ref().is_ok_and(|it| it.0.has_served);
+        if !has_served && next != Some(Next::WindUp) && launcher.has_other_than(&program) {
+            tracing::error!("{} has not started, so the last program goes on", program.display());
+            outcome = launcher.run(&program, true, next);
         }
-        let ending = launcher.attend(&mut worker, &socket)?;
-        let status = launcher.await_exit(worker)?;
-        let signal = status.and_then(|it| it.signal());
-        if signal.is_some() || (ending.is_kept && !ending.was_planned) {
-            tracing::error!("{CRASHED}{}", signal.unwrap_or(0));
-        }
-        match policy.decide(began.elapsed(), Ending { was_by_signal: signal.is_some(), ..ending }) {
-            Next::TakeOver => {}
+        let (ending, status) = outcome?;
+        match *next.insert(policy.decide(began.elapsed(), ending)) {
+            Next::TakeOver | Next::WindUp => {}
             Next::MountAfresh => {
                 tracing::error!("mounting afresh, so programs must open their files again");
                 launcher.let_go();
             }
             Next::Exit => {
                 launcher.let_go();
-                let code = status.and_then(|it| it.code()).or(signal.map(|it| 128 + it));
+                let code = status.and_then(|it| it.code().or(it.signal().map(|it| 128 + it)));
                 return Ok(code.map_or(ExitCode::FAILURE, |it| ExitCode::from(it as u8)));
             }
         }
-        is_successor = true;
     }
 }
 
@@ -106,11 +108,47 @@ fn loaders_paths() -> Vec<(&'static str, OsString)> {
 }
 
 impl Launcher {
-    fn start(&self, program: &Path) -> Result<(Child, OwnedFd)> {
+    /// One worker's life. `after` is what the last one's end has called for.
+    fn run(
+        &mut self,
+        program: &Path,
+        falls_back: bool,
+        after: Option<Next>,
+    ) -> Result<(Ending, Option<ExitStatus>)> {
+        let winds_up = after == Some(Next::WindUp);
+        let (mut worker, socket) = self.start(program, falls_back, winds_up)?;
+        if let Some(command) = env::var_os(AFTER_RESTART).filter(|_| after.is_some() && !winds_up) {
+            let hook = Command::new("sh").arg("-c").arg(command).stdin(Stdio::null()).spawn();
+            self.hooks.extend(hook.inspect_err(|it| tracing::warn!("{AFTER_RESTART}: {it}")));
+        }
+        let ending = self.attend(&mut worker, &socket)?;
+        let status = self.await_exit(worker)?;
+        let signal = status.and_then(|it| it.signal());
+        let gives_way = !ending.has_served && !falls_back && self.has_other_than(program);
+        if signal.is_some() || (ending.is_kept && !ending.was_planned && !gives_way) {
+            tracing::error!("{CRASHED}{}", signal.unwrap_or(0));
+        }
+        Ok((Ending { was_by_signal: signal.is_some(), ..ending }, status))
+    }
+
+    /// Whether another program has served last. That refuses a data folder which has been converted.
+    fn has_other_than(&self, program: &Path) -> bool {
+        let identity = |it: io::Result<Metadata>| it.map(|it| (it.dev(), it.ino())).ok();
+        let last = self.last_program.as_ref();
+        last.is_some_and(|it| identity(it.metadata()) != identity(program.metadata()))
+    }
+
+    fn start(&self, program: &Path, falls_back: bool, winds_up: bool) -> Result<(Child, OwnedFd)> {
         let (socket, workers) = channel::pair()?;
         let kept = self.kept.iter().flat_map(|it| [it.device.as_fd(), it.record.as_fd()]);
         channel::send(&socket, KEEP, &Vec::from_iter(kept))?;
-        let (mut command, mut arguments) = (Command::new(program), env::args_os());
+        let last = self.last_program.as_ref().filter(|_| falls_back || winds_up);
+        let last = last.map(|it| format!("/proc/self/fd/{}", it.as_raw_fd()));
+        let mut command = Command::new(last.as_ref().map_or(program, Path::new));
+        command
+            .envs(last.map(|_| (INSTEAD_OF, program)))
+            .envs(winds_up.then_some((WINDING_UP, "1")));
+        let mut arguments = env::args_os();
         command.arg0(arguments.next().unwrap_or_default()).args(arguments);
         command.envs(self.loaders_paths.iter().cloned());
         let worker = command.env(MARK, "1").stdin(workers).spawn();
@@ -147,7 +185,11 @@ impl Launcher {
             // It is reset if the worker died before it had read its greeting.
             match channel::receive(socket).unwrap_or(None) {
                 Some((KEEP, kept)) => self.kept = kept,
-                Some((SERVING, _)) => (due, ending.has_served) = (None, true),
+                Some((SERVING, _)) => {
+                    (due, ending.has_served) = (None, true);
+                    let program = File::open(format!("/proc/{}/exe", worker.id())).ok();
+                    self.last_program = program.or(self.last_program.take());
+                }
                 Some((LEAVING, _)) => ending.was_planned = true,
                 Some(_) => {}
                 None => {

@@ -40,6 +40,7 @@ mod strays;
 mod takeover;
 mod turns;
 mod volume;
+mod winding_up;
 
 use std::path::PathBuf;
 

@@ -20,7 +20,7 @@ use crate::solo::Solo;
 use crate::takeover::{Held, Record, Terms, connection};
 use crate::turns::Turns;
 use crate::volume::Volume;
-use crate::{MountOptions, echo, invalidation, mount_point, pruning, strays};
+use crate::{MountOptions, echo, invalidation, mount_point, pruning, strays, winding_up};
 
 /// One thread may be syncing the journal for its own request.
 const MIN_THREADS: usize = 2;
@@ -49,6 +49,11 @@ impl MountPoint {
         if let Some(kept) = launcher.as_mut().and_then(|it| it.inherited.take()) {
             let unreadable = "cannot read which files programs have open";
             let held = Record::read(kept.record).context(unreadable)?;
+            if let Some(launcher) = launcher.as_ref().filter(|it| it.is_winding_up())
+                && !held.has_unsaved_work()
+            {
+                winding_up::leave(launcher);
+            }
             let terms = held.terms.clone().context(unreadable)?;
             let folder = terms.folder.clone().into();
             return Ok(Self {
@@ -169,7 +174,14 @@ impl Mount {
         let can_resend = InitFlags::from_bits_retain(offered).contains(InitFlags::FUSE_HAS_RESEND);
         let launcher = launcher.map(Arc::new);
         let keeper = launcher.clone().filter(|_| can_resend);
-        let kept_device = keeper.as_ref().map(|_| session.as_fd().as_raw_fd());
+        let provided = can_resend.then(|| match &keeper {
+            Some(launcher) => launcher.provide_for_ending(session.as_fd()),
+            None => rushes_launcher::provide_for_ending(session.as_fd()),
+        });
+        if let Some(Err(error)) = provided {
+            tracing::warn!("programs may hang when this process ends: {error}");
+        }
+        let kept_device = can_resend.then(|| session.as_fd().as_raw_fd());
         invalidation::start(volume.clone(), session.notifier(), kept_device)?;
         if generation > 0 {
             volume.inherit(&mut held, generation, had_handover);
@@ -184,6 +196,9 @@ impl Mount {
             session.notifier().resend().ok();
         }
 
+        if let Some(launcher) = launcher.as_ref().filter(|it| it.is_winding_up()) {
+            winding_up::run(&volume, session.as_fd(), launcher);
+        }
         if let Some(bare) = bare {
             strays::rescue(workstation.clone(), bare, folder.clone());
         }

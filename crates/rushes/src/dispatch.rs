@@ -46,7 +46,9 @@ fn roles_of(words: &[OsString]) -> Option<&'static [Role]> {
                 return None;
             }
             // A mount starts these from its own program.
-            rushes_artist_cli::ECHO_COMMAND | rushes_artist_cli::BACKINGS_COMMAND => return None,
+            rushes_artist_cli::ECHO_COMMAND
+            | rushes_artist_cli::BACKINGS_COMMAND
+            | rushes_launcher::ENDING_COMMAND => return None,
             "hub" => return Some(&[Role::Hub]),
             "store" => return Some(&[Role::Store]),
             "admin" | "invite" => return Some(&[Role::Hub, Role::Workstation]),

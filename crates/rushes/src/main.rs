@@ -41,6 +41,9 @@ enum Command {
     /// systemd starts this for a mount that may not name backings itself
     #[command(name = rushes_artist_cli::BACKINGS_COMMAND, hide = true)]
     Backings,
+    /// A mount starts this itself, so that no program hangs if it is killed
+    #[command(name = rushes_launcher::ENDING_COMMAND, hide = true)]
+    Ending,
 }
 
 fn main() -> ExitCode {
@@ -83,6 +86,10 @@ fn run(arguments: Arguments, launcher: Option<Link>) -> anyhow::Result<()> {
         // It has its mount's environment, and must not serve metrics at the same address.
         Command::Echo => return rushes_artist_cli::make_echoes(),
         Command::Backings => return rushes_artist_cli::serve_backings(),
+        Command::Ending => {
+            rushes_launcher::end_dead_mount();
+            return Ok(());
+        }
         _ => {}
     }
     // Other commands print what they have found, and a node's news would clutter that.
@@ -98,7 +105,7 @@ fn run(arguments: Arguments, launcher: Option<Link>) -> anyhow::Result<()> {
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Gateway(command) => command.run(),
         Command::Lab(command) => rushes_lab::run(command),
-        Command::Echo | Command::Backings => unreachable!("it has been run"),
+        Command::Echo | Command::Backings | Command::Ending => unreachable!("it has been run"),
         Command::Documentation(command) => command.run(Arguments::command()),
     }
 }

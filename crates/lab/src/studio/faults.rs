@@ -71,10 +71,11 @@ impl Lab {
         state.save(&self.dir)?;
         drop(lock);
         let ended = running.iter().try_for_each(|(node, process, worker)| {
-            if signals.contains(&Signal::KILL) && worker.is_some() {
+            let worker = worker.iter().try_for_each(|it| it.wait(EXIT_PATIENCE).map(drop));
+            // That is a fault, and is reported. But its programs must not hang past the test.
+            if signals.contains(&Signal::KILL) && worker.is_err() {
                 node.mount.iter().for_each(|it| mounts::abort(it));
             }
-            let worker = worker.iter().try_for_each(|it| it.wait(EXIT_PATIENCE).map(drop));
             let fatal = worker.and_then(|()| process.wait(EXIT_PATIENCE)).with_context(|| {
                 format!("{} has not ended: see {}, or kill it", node.name, node.log.display())
             })?;

@@ -117,6 +117,7 @@ impl Lab {
             }
             // All are signalled before any is awaited: one may be stuck inside another's mount.
             processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+            state.nodes.iter().flat_map(|it| &it.mount).for_each(|it| mounts::abort(it));
             processes.iter().try_for_each(|process| process.wait(EXIT_PATIENCE).map(drop))?;
         }
         parallel::each(&state.nodes, |node| {

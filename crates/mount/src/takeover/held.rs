@@ -8,6 +8,7 @@ use rushes_drive::{Caller, Handover, HandoverEntry, NodeId, ProcessId};
 use rushes_format::FileRef;
 use rushes_ledger::{AttributePatch, FileId, Name, NameKey, OpId, Run};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::descriptors::Device;
 use crate::lock_table::{Lock, LockTable, Owner};
@@ -53,6 +54,12 @@ pub(crate) enum Entry {
     Patched(Box<Patch>),
     /// The disk has those up to this number.
     PatchesSynced(u64),
+    /// A crash has ended an inode's writers, which may have mapped it.
+    Unmapping(u64, NodeId),
+    /// What such a mapping had stored at an offset. The kernel has it no longer.
+    Stored(u64, u64, ByteBuf),
+    /// Its pages are dropped, and the disk has what they held.
+    Unmapped(u64),
 }
 
 /// How far a writer has got.
@@ -92,7 +99,7 @@ pub(crate) struct Terms {
     #[serde(default)]
     pub has_handover: bool,
     #[serde(default)]
-    pub settings_file: Option<serde_bytes::ByteBuf>,
+    pub settings_file: Option<ByteBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,6 +160,14 @@ pub(crate) struct Held {
     pub carried: Vec<Carried>,
     pub drive: Handover,
     pub patches: Vec<Patch>,
+    /// By inode.
+    pub unmapping: HashMap<u64, Unmapping>,
+}
+
+/// See [`Entry::Unmapping`].
+pub(crate) struct Unmapping {
+    pub node: NodeId,
+    pub stored: Vec<(u64, ByteBuf)>,
 }
 
 impl OpenVersion {
@@ -234,7 +249,21 @@ impl Held {
             }
             Entry::Patched(patch) => self.patches.push(*patch),
             Entry::PatchesSynced(last) => self.patches.retain(|it| it.number > last),
+            Entry::Unmapping(inode, node) => {
+                self.unmapping.entry(inode).or_insert(Unmapping { node, stored: Vec::new() });
+            }
+            Entry::Stored(inode, offset, data) => {
+                self.unmapping.entry(inode).and_modify(|it| it.stored.push((offset, data)));
+            }
+            Entry::Unmapped(inode) => _ = self.unmapping.remove(&inode),
         }
+    }
+
+    /// Whether programs may have done anything that only a successor can keep.
+    pub fn has_unsaved_work(&self) -> bool {
+        self.handles.values().any(|it| it.is_writer)
+            || !self.unmapping.is_empty()
+            || !self.patches.is_empty()
     }
 
     /// What the next drive starts with.
@@ -251,6 +280,7 @@ impl Held {
     /// Forgets what the drive has said of nodes that the kernel does not hold.
     pub fn prune(&mut self) {
         let open = self.handles.values().map(|it| it.node);
+        let open = open.chain(self.unmapping.values().map(|it| it.node));
         self.drive.keep_only(&self.inodes.values().map(|it| it.node).chain(open).collect());
     }
 
@@ -288,6 +318,10 @@ impl Held {
             .chain(self.helpers.iter().copied().map(Entry::Helper))
             .chain(self.drive.entries().map(Entry::Drive))
             .chain(self.patches.iter().map(|it| Entry::Patched(it.clone().into())))
+            .chain(self.unmapping.iter().flat_map(|(&inode, Unmapping { node, stored })| {
+                let stored = stored.iter().map(move |it| Entry::Stored(inode, it.0, it.1.clone()));
+                [Entry::Unmapping(inode, *node)].into_iter().chain(stored)
+            }))
             .chain(self.is_drained.then(|| Entry::Drained(self.carried.clone())))
     }
 }

@@ -141,7 +141,7 @@ impl Volume {
         }
         self.locked(|locked| self.redo_patches(locked, held));
         self.forget_patches_once_durable();
-        self.end_lost_mappings();
+        self.end_lost_mappings(held);
         self.confirm_inherited_locks(held);
         let names_dropped = self.expire_inherited(held);
         if !had_handover {
@@ -357,7 +357,7 @@ impl Volume {
     }
 
     /// Before a write-back. No program hears that one has failed, unless it syncs.
-    pub(super) fn tell_if_stores_are_lost(&self, number: FileHandle) {
+    pub fn tell_if_stores_are_lost(&self, number: FileHandle) {
         if let Ok(handle) = self.any_handle(number)
             && handle.is_lost.load(Ordering::Relaxed)
             && !handle.has_lost_stores.swap(true, Ordering::Relaxed)

@@ -2,9 +2,11 @@
 //!
 //! No program hears that a write-back has failed, unless it syncs. So the kernel is made to drop their
 //! pages at once: those that were stored to are kept as an unfinished save, and the next touch gives SIGBUS.
+//! The record has those pages until the disk does, since the next crash may be only a moment away.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::Mutex;
@@ -12,13 +14,19 @@ use rushes_drive::{DraftId, NodeId};
 use rushes_staging::{Draft, Snapshot};
 
 use super::{Locked, Volume};
-use crate::takeover::Held;
+use crate::takeover::{Entry, Held};
+
+/// The record is in memory. Past this, a second crash leaves only the notice.
+const MAX_RECORDED_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub(super) struct LostStores {
     /// By lost handle that could write, until its inode's pages are dropped.
     by_handle: HashMap<u64, u64>,
     by_inode: Mutex<HashMap<u64, Mapped>>,
+    /// How many of those inodes are still to be seen to.
+    left: AtomicUsize,
+    recorded_bytes: AtomicUsize,
 }
 
 struct Mapped {
@@ -33,26 +41,30 @@ impl Volume {
     pub(super) fn expect_lost_stores(
         &self,
         locked: &Locked,
-        held: &Held,
+        held: &mut Held,
         is_carried: impl Fn(u64) -> bool,
     ) -> LostStores {
-        let mut lost = LostStores::default();
-        for (number, open) in held.handles.iter().filter(|it| it.1.is_writer && !is_carried(*it.0))
-        {
-            let content = locked.drive.last_content_of(open.node);
-            let base =
-                content.and_then(|it| self.workstation.bytes_of(&it).ok()).unwrap_or_default();
-            lost.by_handle.insert(*number, open.inode);
-            lost.by_inode
-                .get_mut()
-                .insert(open.inode, Mapped { node: open.node, base, stored: None });
+        let writers = held.handles.iter().filter(|it| it.1.is_writer && !is_carried(*it.0));
+        let ended = Vec::from_iter(writers.map(|(_, it)| Entry::Unmapping(it.inode, it.node)));
+        ended.into_iter().for_each(|it| held.apply(it));
+        let mapped = |node| {
+            let content = locked.drive.last_content_of(node);
+            let base = content.and_then(|it| self.workstation.bytes_of(&it).ok());
+            Mapped { node, base: base.unwrap_or_default(), stored: None }
+        };
+        let handles = held.handles.iter().filter(|it| held.unmapping.contains_key(&it.1.inode));
+        let inodes = held.unmapping.iter().map(|(inode, it)| (*inode, mapped(it.node)));
+        LostStores {
+            by_handle: handles.map(|(number, it)| (*number, it.inode)).collect(),
+            by_inode: Mutex::new(inodes.collect()),
+            left: held.unmapping.len().into(),
+            recorded_bytes: 0.into(),
         }
-        lost
     }
 
-    pub(super) fn end_lost_mappings(self: &Arc<Self>) {
-        let Some(past) = self.past.get() else { return };
-        for inode in Vec::from_iter(past.lost_stores.by_inode.lock().keys().copied()) {
+    pub(super) fn end_lost_mappings(self: &Arc<Self>, held: &Held) {
+        for (&inode, unmapping) in &held.unmapping {
+            unmapping.stored.iter().for_each(|it| self.add_to_lost_stores(inode, it.0, &it.1));
             let volume = self.clone();
             tokio::spawn(async move {
                 volume.kernel().drop_pages(INodeNo(inode)).await;
@@ -61,15 +73,25 @@ impl Volume {
         }
     }
 
+    pub fn awaits_lost_stores(&self) -> bool {
+        self.past.get().is_some_and(|it| it.lost_stores.left.load(Ordering::SeqCst) > 0)
+    }
+
     /// For a write-back through a lost handle, which is refused all the same.
-    pub(super) fn keep_lost_stores(&self, number: FileHandle, offset: u64, data: &[u8]) {
+    pub fn keep_lost_stores(&self, number: FileHandle, offset: u64, data: &[u8]) {
+        let Some(lost) = self.past.get().map(|it| &it.lost_stores) else { return };
+        let Some(&inode) = lost.by_handle.get(&number.0) else { return };
+        if lost.recorded_bytes.fetch_add(data.len(), Ordering::Relaxed) < MAX_RECORDED_BYTES {
+            self.record.add(|| Entry::Stored(inode, offset, data.to_vec().into()));
+        }
+        self.add_to_lost_stores(inode, offset, data);
+    }
+
+    fn add_to_lost_stores(&self, inode: u64, offset: u64, data: &[u8]) {
         let Some(lost) = self.past.get().map(|it| &it.lost_stores) else { return };
         let new_id = self.workstation.with_drive(|drive, _| drive.new_draft_id());
         let mut all = lost.by_inode.lock();
-        let Some(mapped) = lost.by_handle.get(&number.0).and_then(|it| all.get_mut(it)) else {
-            return;
-        };
-        let Mapped { base, stored, .. } = mapped;
+        let Some(Mapped { base, stored, .. }) = all.get_mut(&inode) else { return };
         let draft = stored.get_or_insert_with(|| self.workstation.loose_draft(new_id, base));
         if let Err(error) = draft.write(offset, data) {
             tracing::error!("stores through a mapping cannot be kept: {error}");
@@ -78,14 +100,18 @@ impl Volume {
 
     /// It blocks.
     fn save_lost_stores(&self, inode: u64) {
-        let mapped = self.past.get().and_then(|it| it.lost_stores.by_inode.lock().remove(&inode));
-        let Some(Mapped { node, stored: Some(draft), .. }) = mapped else { return };
-        match draft.snapshot().and_then(|it| self.workstation.stage(DraftId(draft.id()), &it)) {
-            Ok(content) => {
-                self.workstation.with_drive(|drive, now| drive.keep_lost_stores(now, node, content))
+        let Some(lost) = self.past.get().map(|it| &it.lost_stores) else { return };
+        let mapped = lost.by_inode.lock().remove(&inode);
+        if let Some(Mapped { node, stored: Some(draft), .. }) = mapped {
+            match draft.snapshot().and_then(|it| self.workstation.stage(DraftId(draft.id()), &it)) {
+                Ok(it) => {
+                    self.workstation.with_drive(|drive, now| drive.keep_lost_stores(now, node, it))
+                }
+                Err(error) => tracing::error!("stores through a mapping cannot be kept: {error}"),
             }
-            Err(error) => tracing::error!("stores through a mapping cannot be kept: {error}"),
+            self.workstation.commit_blocking();
         }
-        self.workstation.commit_blocking();
+        self.record.add(|| Entry::Unmapped(inode));
+        lost.left.fetch_sub(1, Ordering::SeqCst);
     }
 }

@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use crate::old_kernels::on_an_old_kernel;
 use crate::support::*;
@@ -139,8 +139,18 @@ fn a_lock_has_no_second_holder_here_or_elsewhere() {
 
 #[test]
 fn w124_stores_through_a_mapping_that_a_crash_has_ended_are_kept_and_the_next_gives_sigbus() {
+    store_across_a_crash(0);
+}
+
+#[test]
+fn z86_so_are_those_that_a_third_crash_has_ended() {
+    store_across_a_crash(2);
+}
+
+fn store_across_a_crash(earlier_crashes: usize) {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/plate"]);
+    (0..earlier_crashes).for_each(|_| crash(&studio, &a));
     // Linux may drop a page that is not locked, and the store would then give SIGBUS anyway.
     let script = "import ctypes, mmap; f = open('p/plate', 'r+b'); m = mmap.mmap(f.fileno(), 2); \
                   assert ctypes.CDLL(None).mlock(ctypes.byref(ctypes.c_char.from_buffer(m)), 2) == 0; \
@@ -353,6 +363,65 @@ fn k8_a_crash_keeps_the_last_settings_and_no_stored_attribute_asks_for_a_restart
     let flags = rustix::fs::XattrFlags::empty();
     let set = rustix::fs::fsetxattr(&file, "user.rushes.restart", b"", flags);
     assert_eq!(set, Err(rustix::io::Errno::OPNOTSUPP));
+}
+
+#[test]
+fn k8_the_last_program_goes_on_if_the_one_that_has_replaced_it_does_not_start() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [program, new] = ["rushes", "new"].map(|it| folder.path().join(it));
+    fs::copy(RUSHES, &program).unwrap();
+    let studio =
+        Studio::up(&Spec { binary: Some(program.clone()), ..Studio::spec(&[("soho", 1)]) });
+    let a = studio.workstation("soho-1");
+    a.write("f", "kept");
+    let file = File::open(a.path("f")).unwrap();
+    // It still runs the lab's commands.
+    let script = format!("#!/bin/sh\n[ -z \"$RUSHES_LAUNCHED\" ] && exec '{RUSHES}' \"$@\"\n");
+    fs::write(&new, script).unwrap();
+    fs::set_permissions(&new, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::rename(&new, &program).unwrap();
+    crash(&studio, &a);
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "kept");
+
+    // A later restart takes up the program that is there by then.
+    fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink(RUSHES, &program).unwrap();
+    restart(&studio, &a);
+    let running = fs::read_link(format!("/proc/{}/exe", pid_of(&studio, &a).unwrap())).unwrap();
+    assert_eq!(running, fs::canonicalize(RUSHES).unwrap());
+}
+
+#[test]
+fn z2_no_program_hangs_when_a_busy_mount_is_stopped_or_killed_with_its_launcher() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    // The kernel is told of each colleague's change, and that waits for the calls in its folder.
+    let churn = |desk: &Workstation, own: usize, done: &AtomicUsize, is_over: &AtomicBool| {
+        for nth in (0..20).cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
+            let name = |of| desk.path(format!("p/{of}-{nth}.prj"));
+            let new = name(own).with_extension("new");
+            fs::write(&new, "x").and_then(|()| fs::rename(&new, name(own))).ok();
+            (0..2).for_each(|it| drop(fs::metadata(name(it))));
+            done.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    for is_killed in [true, false] {
+        let (done, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let ended = std::thread::scope(|scope| {
+            for (own, desk) in [&b, &b, &a, &a, &a, &a].into_iter().enumerate() {
+                let (done, is_over) = (&done, &is_over);
+                scope.spawn(move || churn(desk, own, done, is_over));
+            }
+            while done.load(Ordering::Relaxed) < 120 {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+            let ended = if is_killed { studio.kill(&[&a.name]) } else { studio.stop(&[&a.name]) };
+            is_over.store(true, Ordering::Relaxed);
+            ended
+        });
+        ended.unwrap();
+        studio.start(&[&a.name]).unwrap();
+    }
 }
 
 #[test]
