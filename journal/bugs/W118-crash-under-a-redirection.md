@@ -13,7 +13,12 @@
 None of those was built.
 
 **Fix, in release 2.** The record says when a command has closed a shell's file with nothing written since. After a crash those bytes become a conflict, as nobody can say whether they are whole.
-Test: `takeover::w118_*`. What the shell wrote itself is still only kept as unfinished.
+So do the bytes that a shell has written itself, as by `echo`, since it will ignore the error too. Those are spooled before the write is answered: a small write is otherwise held in memory for 10 ms, which is the whole of the window.
+Test: `takeover::w118_*` and `unnoticed::w118_*`.
+
+A command that is still writing gets EIO, and its half stays unfinished. Making a conflict of that too was rejected, as the job's next run would then be only a side.
+
+**Cost.** A shell's small write makes a spool file. Each new writer of a shell's file costs one look at `/proc`.
 
 ## A handle that had not written
 

@@ -59,3 +59,28 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
     }
 }
+
+/// Declares a struct as an earlier release wrote it, and what it is today. The fields after `and` are
+/// the later ones, so a new one does not compile until it has a value there. A field is converted by
+/// `into`, or by the function after its type.
+#[macro_export]
+macro_rules! frozen {
+    (
+        $name:ident => $today:path {
+            $($(#[$attribute:meta])* $field:ident: $type:ty $(=> $convert:expr)?,)*
+        } $(and { $($later:ident: $value:expr),* })?
+    ) => {
+        #[derive(serde::Deserialize)]
+        pub struct $name {
+            $($(#[$attribute])* $field: $type,)*
+        }
+
+        impl From<$name> for $today {
+            fn from(old: $name) -> Self {
+                Self { $($field: $crate::frozen!(@ old.$field $(, $convert)?),)* $($($later: $value,)*)? }
+            }
+        }
+    };
+    (@ $old:expr) => { $old.into() };
+    (@ $old:expr, $convert:expr) => { ($convert)($old) };
+}

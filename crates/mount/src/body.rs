@@ -49,6 +49,8 @@ pub(crate) struct OpenDraft {
     pub as_journal: Mutex<AsJournal>,
     /// Where the kernel may take it to end, since its length changed without the kernel's knowing.
     pub former_ends: Mutex<Vec<u64>>,
+    /// Its file was renamed through another inode, so Linux tells watchers of its writers by a former name.
+    pub has_former_name: AtomicBool,
 }
 
 impl OpenDraft {
@@ -66,6 +68,7 @@ impl OpenDraft {
             filling: Arc::default(),
             as_journal: Mutex::default(),
             former_ends: Mutex::default(),
+            has_former_name: false.into(),
         }
     }
 

@@ -80,6 +80,10 @@ impl Callers {
         Self { settings: settings.into(), ..Self::default() }
     }
 
+    pub fn is_shell(&self, program: &str) -> bool {
+        self.settings.is_shell(program)
+    }
+
     /// Not for a flush: see [`Closer`].
     pub async fn identify(&self, sender: Sender) -> Arc<Caller> {
         let Sender { thread, uid } = sender;

@@ -70,9 +70,11 @@ impl Echoes {
         self.has_due.notify_one();
     }
 
-    /// A program here has saved a file that has other inodes, whose watchers Linux has not told.
-    pub fn add_own_save(&self, file: Stat) {
-        let (at, former) = ((BACKSTAGE, file.name.clone()), Some(file.node));
+    /// A program here has saved a file that has other inodes, whose watchers Linux has not told. If it
+    /// `has_former_name`, nor have those of its folder heard of it by this one.
+    pub fn add_own_save(&self, file: Stat, has_former_name: bool) {
+        let folder = if has_former_name { file.parent } else { BACKSTAGE };
+        let (at, former) = ((folder, file.name.clone()), Some(file.node));
         self.add(ShownChange { what: What::Saved, at, file, former });
     }
 

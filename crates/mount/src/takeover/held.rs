@@ -63,17 +63,27 @@ pub(crate) enum Entry {
 }
 
 /// How far a writer has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Writing {
     /// A crash would take nothing from it.
     Saved,
     /// It has changes that are not saved.
     Changed,
-    /// It has made or emptied its file, and not closed it. Release 1's may all have.
-    #[default]
+    /// It has made or emptied its file, and not closed it.
+    Unclosed,
+    /// Both of those.
     Begun,
-    /// It is a shell's, and the command that wrote last has closed it. Nobody would hear of a crash.
+    /// As `Begun`, but nobody would hear of a crash. It is a shell's, and the command that wrote last has
+    /// closed it, or was a shell itself.
     LeftByCommand,
+    /// Likewise, as `Changed`.
+    ChangedByShell,
+}
+
+impl Writing {
+    pub fn has_unsaved_changes(self) -> bool {
+        !matches!(self, Self::Saved | Self::Unclosed)
+    }
 }
 
 /// A change of attributes that the disk may lack.
@@ -108,7 +118,6 @@ pub(crate) struct OpenFile {
     pub node: NodeId,
     pub opener: ProcessId,
     pub is_writer: bool,
-    #[serde(default)]
     pub writing: Writing,
     /// `None` if it reads a draft.
     pub version: Option<OpenVersion>,
@@ -269,7 +278,8 @@ impl Held {
     /// What the next drive starts with.
     pub fn handover(&self) -> Handover {
         let writers = self.handles.values().filter(|it| it.is_writer);
-        let left = writers.filter(|it| it.writing == Writing::LeftByCommand);
+        let left = writers
+            .filter(|it| matches!(it.writing, Writing::LeftByCommand | Writing::ChangedByShell));
         let mut handover = self.drive.clone();
         // Nothing says how those ended, so their steps are taken back.
         handover.savers.retain(|_, it| !has_ended(*it));

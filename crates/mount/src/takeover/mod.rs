@@ -10,6 +10,7 @@ pub(crate) mod apart;
 pub(crate) mod connection;
 mod held;
 mod record;
+mod released;
 
 pub(crate) use self::held::{
     Entry, Held, KnownInode, OpenFile, OpenVersion, Page, Patch, Terms, Writing,

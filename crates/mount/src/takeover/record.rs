@@ -12,7 +12,7 @@ use rushes_format::codec;
 use rushes_launcher::Link;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::{Entry, Held};
+use super::{Entry, Held, released};
 
 /// It is shortened once it has grown by this much, and by as much as it then held.
 const MIN_GROWTH_BYTES: u64 = 2 << 20;
@@ -176,14 +176,21 @@ fn put(to: &mut impl Write, entry: &Entry) -> io::Result<()> {
 fn fold(mut file: &File, len: u64) -> io::Result<Held> {
     io::Seek::rewind(&mut file)?;
     let (mut reader, mut held) = (BufReader::new(file.take(len)), Held::default());
-    let (mut head, mut bytes) = ([0; 4], Vec::new());
+    let (mut head, mut bytes, mut is_released) = ([0; 4], Vec::new(), None);
     loop {
         let whole = reader.read_exact(&mut head).and_then(|()| {
             bytes.resize(u32::from_le_bytes(head) as usize, 0);
             reader.read_exact(&mut bytes)
         });
         match whole {
-            Ok(()) => held.apply(codec::decode(&bytes).map_err(io::Error::other)?),
+            Ok(()) => {
+                let entry =
+                    match is_released.get_or_insert_with(|| released::is_first_of_record(&bytes)) {
+                        true => codec::decode::<released::Entry>(&bytes).map(Entry::from),
+                        false => codec::decode(&bytes),
+                    };
+                held.apply(entry.map_err(io::Error::other)?);
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 held.prune();
                 return Ok(held);
@@ -215,7 +222,7 @@ mod tests {
             node: FILE,
             opener,
             is_writer: true,
-            writing: Default::default(),
+            writing: crate::takeover::Writing::Begun,
             version,
             backing,
         };

@@ -80,7 +80,7 @@ impl Volume {
     fn is_being_emptied(&self, handle: &Handle) -> bool {
         self.writers_of(handle.node).iter().any(|it| {
             let is_opening = |writer: &Writer| {
-                *writer.writing.lock() == Writing::Begun
+                matches!(*writer.writing.lock(), Writing::Unclosed | Writing::Begun)
                     && !writer.has_written.load(Ordering::Relaxed)
             };
             it.number != handle.number

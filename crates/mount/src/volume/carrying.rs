@@ -3,6 +3,8 @@
 //! Unlike a crash, it leaves nothing in doubt. So a draft keeps its inode, and its writers all that is
 //! known of them, except how much they had read: they prove a load afresh.
 
+pub(super) mod released;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -31,6 +33,10 @@ pub(crate) struct Carried {
     is_shared: bool,
     equal_to: Option<OpId>,
     handles: Vec<CarriedHandle>,
+    #[serde(default)]
+    former_ends: Vec<u64>,
+    #[serde(default)]
+    has_former_name: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,41 +73,97 @@ impl Handle {
 
     /// `None` if it is Samba's, is lost, has been opened again through `/proc`, or may have been mapped.
     fn to_carry(&self) -> Option<CarriedHandle> {
-        let is_plain = |it: &Writer| {
-            let has_pages = it.access == libc::O_RDWR && it.draft.stale_pages.lock().has_given_any;
-            let may_be_mapped =
-                has_pages || it.may_be_mapped.load(SeqCst) || it.mapper.lock().is_some();
-            it.handles.load(SeqCst) == 1
-                && !may_be_mapped
-                && !it.must_empty.load(SeqCst)
-                && !it.draft.has_stray_pages.load(SeqCst)
-        };
-        let has_moved = self.followed.lock().is_some() || self.is_lost.load(SeqCst);
-        if self.is_sambas || has_moved || !self.writer.iter().all(is_plain) {
+        let Self {
+            number,
+            is_sambas,
+            followed,
+            writer,
+            direct_reads,
+            has_been_closed,
+            drafts_reader,
+            is_lost,
+            // The record has these.
+            inode: _,
+            node: _,
+            opener: _,
+            // It reads the draft.
+            reader: _,
+            // A load is proved afresh.
+            load: _,
+            // Only Samba's handles, SQLite's, lost ones and readers of versions have these.
+            descriptor: _,
+            is_sqlites: _,
+            has_lost_stores: _,
+            growing: _,
+            backing: _,
+            unfinished_read: _,
+        } = self;
+        if *is_sambas || followed.lock().is_some() || is_lost.load(SeqCst) {
             return None;
         }
-        let opener = self.writer.as_ref().map(|it| &it.opener).or(self.drafts_reader.get())?;
-        let writer = self.writer.as_ref().map(|it| CarriedWriter {
-            id: it.id,
-            threads: it.threads.lock().clone(),
-            scripts: it.scripts.lock().clone(),
-            inherited: *it.inherited.lock(),
-            is_with_opener: *it.is_with_opener.lock(),
-            access: it.access,
-            is_synchronous: it.is_synchronous,
-            synchronous_call: *it.synchronous_call.lock(),
-            only_appends: it.only_appends,
-            is_opened_as_database: it.is_opened_as_database,
-            remains: it.remains.lock().clone(),
-            has_written: it.has_written.load(SeqCst),
-            written_bytes: it.written_bytes.load(SeqCst),
-        });
         Some(CarriedHandle {
-            number: self.number.0,
-            opener: opener.clone(),
-            is_direct: self.direct_reads.get().is_some(),
-            has_been_closed: self.has_been_closed.load(SeqCst),
-            writer,
+            number: number.0,
+            opener: writer.as_ref().map(|it| &it.opener).or(drafts_reader.get())?.clone(),
+            is_direct: direct_reads.get().is_some(),
+            has_been_closed: has_been_closed.load(SeqCst),
+            writer: writer.as_ref().map_or(Some(None), |it| it.to_carry().map(Some))?,
+        })
+    }
+}
+
+impl Writer {
+    fn to_carry(&self) -> Option<CarriedWriter> {
+        let Self {
+            id,
+            draft,
+            threads,
+            scripts,
+            inherited,
+            is_with_opener,
+            handles,
+            mapper,
+            access,
+            is_synchronous,
+            synchronous_call,
+            must_empty,
+            may_be_mapped,
+            only_appends,
+            is_opened_as_database,
+            remains,
+            has_written,
+            written_bytes,
+            // Its handle carries the first, and the record has the second.
+            opener: _,
+            writing: _,
+            // It is found out again.
+            last_sender: _,
+            // Only Samba's writers, SQLite's and mapped ones have these.
+            answer_to_close: _,
+            traffic_at_write: _,
+            is_closed_short: _,
+            refused_at: _,
+            written_back: _,
+        } = self;
+        let has_pages = *access == libc::O_RDWR && draft.stale_pages.lock().has_given_any;
+        let may_be_mapped = has_pages || may_be_mapped.load(SeqCst) || mapper.lock().is_some();
+        let is_plain = handles.load(SeqCst) == 1
+            && !may_be_mapped
+            && !must_empty.load(SeqCst)
+            && !draft.has_stray_pages.load(SeqCst);
+        is_plain.then(|| CarriedWriter {
+            id: *id,
+            threads: threads.lock().clone(),
+            scripts: scripts.lock().clone(),
+            inherited: *inherited.lock(),
+            is_with_opener: *is_with_opener.lock(),
+            access: *access,
+            is_synchronous: *is_synchronous,
+            synchronous_call: *synchronous_call.lock(),
+            only_appends: *only_appends,
+            is_opened_as_database: *is_opened_as_database,
+            remains: remains.lock().clone(),
+            has_written: has_written.load(SeqCst),
+            written_bytes: written_bytes.load(SeqCst),
         })
     }
 }
@@ -145,12 +207,31 @@ impl Volume {
         if handles.iter().any(|it| it.inode != number) {
             return None;
         }
+        let OpenDraft {
+            is_shared,
+            former_ends,
+            has_former_name,
+            // `bytes` has these, and `version` gives the last.
+            id: _,
+            bytes: _,
+            equal_to: _,
+            // No change is under way.
+            saving: _,
+            changing: _,
+            filling: _,
+            // A journal is not carried, nor a draft that has pages.
+            as_journal: _,
+            has_stray_pages: _,
+            stale_pages: _,
+        } = draft;
         Some(Carried {
+            former_ends: former_ends.lock().clone(),
+            has_former_name: has_former_name.load(SeqCst),
             may_end_elsewhere: inode.may_end_elsewhere,
             draft: bytes.carry(locked.drive)?,
             node,
             inode: number.0,
-            is_shared: draft.is_shared.load(SeqCst),
+            is_shared: is_shared.load(SeqCst),
             equal_to: draft.version(),
             handles: handles.iter().map(|it| it.to_carry()).collect::<Option<_>>()?,
         })
@@ -167,6 +248,8 @@ impl Volume {
             };
             let draft = Arc::new(OpenDraft::new(id, bytes, carried.equal_to));
             draft.is_shared.store(carried.is_shared, SeqCst);
+            draft.has_former_name.store(carried.has_former_name, SeqCst);
+            *draft.former_ends.lock() = carried.former_ends;
             self.drafts.lock().insert(id, draft.clone());
 
             let (inode, node) = (INodeNo(carried.inode), carried.node);

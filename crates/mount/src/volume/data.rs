@@ -191,7 +191,7 @@ impl Volume {
         }
         let taken = if is_padding { Drive::padded } else { Drive::wrote };
         self.note_write(sender, writer, range, written.is_ok().then_some(taken));
-        self.record_change(&handle);
+        self.record_change(&handle, sender);
         let (finish, finish_aside) = written?;
         Ok(move || [Some(finish), finish_aside].into_iter().flatten().for_each(|finish| finish()))
     }
@@ -232,7 +232,7 @@ impl Volume {
                 let resized = self
                     .resize(writer, by, size)
                     .inspect_err(|_| self.note_write(Some(sender), writer, len..size, None));
-                self.record_change(&handle);
+                self.record_change(&handle, Some(sender));
                 resized
             }
         }
@@ -313,7 +313,7 @@ impl Volume {
             self.admit_write(writer, offset)?;
             self.resize(writer, writer.process_of(sender.thread), end)?;
         }
-        self.record_change(&open);
+        self.record_change(&open, Some(sender));
         Ok(())
     }
 
@@ -430,7 +430,7 @@ impl Volume {
                 to.1..to.1.saturating_add(len),
                 copied.is_ok().then_some(Drive::wrote),
             );
-            self.record_change(&target);
+            self.record_change(&target, Some(sender));
             copied?;
         }
         self.note_delivered(&source, from.1, len);

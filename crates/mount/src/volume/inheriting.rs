@@ -10,6 +10,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use rushes_launcher::Link;
 use rushes_ledger::{Name, OpId};
 use rushes_staging::Snapshot;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::listing::Cursor;
 use super::loading::Load;
@@ -33,10 +35,15 @@ use crate::takeover::{Entry, Held, OpenFile, OpenVersion, Writing};
 
 /// Each process numbers its handles from its generation times this.
 const HANDLES_PER_GENERATION: u64 = 1 << 40;
+/// By then the requests that were sent again have made their second attempts.
+const RESENDING_TIME: Duration = Duration::from_secs(5);
+const MAX_WAIT_AT_RISK: Duration = Duration::from_millis(100);
 
 /// What is left of earlier processes.
 #[derive(Default)]
 pub(crate) struct Past {
+    /// When this one took over.
+    began: Option<Instant>,
     /// Handles below this were theirs.
     first_handle: u64,
     /// The last of them had begun no change that it left unanswered.
@@ -45,6 +52,8 @@ pub(crate) struct Past {
     /// See [`Entry::Unfinished`].
     pub(super) unfinished: Mutex<HashSet<NodeId>>,
     pub(super) lost_stores: LostStores,
+    /// The lost handles that had unsaved changes, by their files.
+    pub(super) unsaved: HashMap<NodeId, Vec<u64>>,
     /// The processes whose connections to databases have ended.
     connected: HashSet<ProcessId>,
 }
@@ -120,7 +129,15 @@ impl Volume {
         let cursors = held.listings.iter().map(|(at, page)| (FileHandle(*at), Cursor::after(page)));
         self.cursors.lock().extend(cursors);
         held.helpers.retain(|it| !has_ended(*it));
+        let mut unsaved = HashMap::<_, Vec<_>>::new();
+        for (number, open) in held.handles.iter().filter(|it| !it.1.is_writer) {
+            if open.writing.has_unsaved_changes() {
+                unsaved.entry(open.node).or_default().push(*number);
+            }
+        }
         self.past.get_or_init(|| Past {
+            unsaved,
+            began: Some(Instant::now()),
             first_handle,
             was_drained: std::mem::take(&mut held.is_drained),
             helpers: held.helpers.clone(),
@@ -386,6 +403,23 @@ impl Volume {
         match inodes.is_inherited(number) && !(is_reopened && matches!(intent, Intent::Read)) {
             true => Err(inodes.refuse(sender.thread, intent, number)),
             false => Ok(()),
+        }
+    }
+
+    /// The kernel makes an open only twice, and a takeover may have used the first attempt up. The next
+    /// could fail this one too, so it leaves any long wait to its reads, whose handle outlasts that.
+    pub(super) async fn unless_at_risk(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+        wait: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let began = self.past.get().and_then(|it| it.began);
+        let is_at_risk = began.is_some_and(|it| it.elapsed() < RESENDING_TIME)
+            && self.inodes.lock().attempt(sender.thread, number) != Attempt::First;
+        match is_at_risk {
+            true => timeout(MAX_WAIT_AT_RISK, wait).await.unwrap_or(Ok(())),
+            false => wait.await,
         }
     }
 

@@ -106,7 +106,7 @@ impl Volume {
     /// It blocks, and returns only if this process must stay.
     fn leave(&self) -> Busy {
         let packed = self.pack_drafts();
-        let handles = Vec::from_iter(self.handles.read().values().cloned());
+        let handles = self.handles_to_leave();
         for handle in &handles {
             handle.drafts_reader.get().inspect(|by| self.record_reader(handle, by));
         }
@@ -129,9 +129,51 @@ impl Volume {
         })
     }
 
+    /// Says what becomes of the rest, so that a new field does not compile until someone has decided.
+    fn handles_to_leave(&self) -> Vec<Arc<Handle>> {
+        let Self {
+            handles,
+            // The record has all that matters of these, or the drafts are carried with their handles.
+            workstation: _,
+            inodes: _,
+            device: _,
+            offer: _,
+            locks: _,
+            passthrough: _,
+            past: _,
+            savers: _,
+            drafts: _,
+            cursors: _,
+            next_handle: _,
+            patches: _,
+            // The drive hands over the changes that have not been told, and watches are found again.
+            echoes: _,
+            // Each process has its own.
+            kernel: _,
+            record: _,
+            changes: _,
+            owner: _,
+            handle_released: _,
+            // These are learnt again, and only speed or the wording of a refusal goes by them.
+            read_modes: _,
+            players: _,
+            walks: _,
+            callers: _,
+            refused_names: _,
+            // It is for reads that are under way, which the kernel sends again.
+            fills: _,
+            // Samba's writers and SQLite's connections refuse a restart.
+            answers: _,
+            turns: _,
+            emptied_streams: _,
+            databases: _,
+        } = self;
+        handles.read().values().cloned().collect()
+    }
+
     /// Those whose files cannot be handed over for as long as they are open.
     fn busy(&self, locked: &mut Locked) -> Busy {
-        let handles = Vec::from_iter(self.handles.read().values().cloned());
+        let handles = self.handles_to_leave();
         let is_busy = |handle: &&Arc<Handle>| {
             let is_connections =
                 |it: &Lock| it.handle == handle.number.0 && it.is_within(sqlite::LOCK_BYTES);
@@ -161,7 +203,7 @@ impl Volume {
         locked: &mut Locked,
         packed: &[(Arc<OpenDraft>, PackedBytes)],
     ) -> Result<Vec<Carried>, Busy> {
-        let handles = Vec::from_iter(self.handles.read().values().cloned());
+        let handles = self.handles_to_leave();
         let mut busy = self.busy(locked);
         let drafts = Vec::from_iter(self.drafts.lock().values().cloned());
         let mut carried = Vec::new();

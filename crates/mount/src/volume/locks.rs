@@ -589,7 +589,7 @@ impl Volume {
                 self.save_under_lock(other).await?;
             }
         }
-        Ok(())
+        self.require_no_lost_writes(handle)
     }
 
     /// As any save, it is on this disk before its call returns.

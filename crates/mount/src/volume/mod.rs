@@ -58,6 +58,7 @@ use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
 pub(crate) use self::carrying::Carried;
+pub(crate) use self::carrying::released::Carried as ReleasedCarried;
 use self::databases::Databases;
 use self::inheriting::Past;
 use self::listing::Cursor;
@@ -196,6 +197,8 @@ struct Writer {
     remains: Mutex<Remains>,
     /// As the record has it.
     writing: Mutex<Writing>,
+    /// The thread that changed it last, and whether that is a shell.
+    last_sender: Mutex<Option<(u32, bool)>>,
     has_written: AtomicBool,
     written_bytes: AtomicU64,
     /// Samba has closed a replacement whose program may have been killed.

@@ -326,6 +326,11 @@ impl Volume {
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);
             locked.inodes.note_renamed(moved.node, folder, &name);
+            if let Some(id) = moved.draft.filter(|it| !locked.drive.sees_draft(caller.process, *it))
+                && let Some(draft) = self.drafts.lock().get(&id)
+            {
+                draft.has_former_name.store(true, std::sync::atomic::Ordering::Relaxed);
+            }
             // A needless notice would wait for this rename, and a process that is killed meanwhile
             // could never end.
             if !locked.inodes.cache_name(folder, &name, moved.is_folder())

@@ -210,7 +210,7 @@ impl Volume {
                         }
                         let writer =
                             self.start_writer(locked, sender, &caller, flags, opened, None)?;
-                        *writer.writing.lock() = Writing::Begun;
+                        *writer.writing.lock() = Writing::Unclosed;
                         let stat = locked.drive.stat(locked.now, node);
                         (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
                     }
@@ -275,7 +275,7 @@ impl Volume {
             self.release(number).await;
             return Err(errno);
         }
-        if *writer.writing.lock() == Writing::Begun {
+        if matches!(*writer.writing.lock(), Writing::Unclosed | Writing::Begun) {
             self.note_rewritten(handle.node);
         }
         Ok(self.writer_flags(number, caller))
@@ -441,8 +441,9 @@ impl Writer {
             must_empty: false.into(),
             only_appends: only_appends(flags),
             is_opened_as_database: sqlite::is_opened_so(flags),
-            writing: if flags & libc::O_TRUNC == 0 { Writing::Saved } else { Writing::Begun }
+            writing: if flags & libc::O_TRUNC == 0 { Writing::Saved } else { Writing::Unclosed }
                 .into(),
+            last_sender: Default::default(),
             has_written: false.into(),
             written_bytes: 0.into(),
             is_closed_short: false.into(),

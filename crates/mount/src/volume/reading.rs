@@ -59,9 +59,8 @@ impl Volume {
             standing = if may_hide { self.standing(&handle, file) } else { standing };
             let place = stat.as_ref().map(|stat| self.place(stat, caller, sender.thread, standing));
             self.workstation.readers().note_call(sender.thread, began);
-            if let Err(errno) =
-                unless_doomed(sender.thread, self.prepare(&handle, file, place)).await
-            {
+            let prepared = self.unless_at_risk(sender, inode, self.prepare(&handle, file, place));
+            if let Err(errno) = unless_doomed(sender.thread, prepared).await {
                 self.note_failed_read(sender, caller.process).await;
                 self.release(number).await;
                 return Err(errno);

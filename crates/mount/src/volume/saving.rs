@@ -324,7 +324,7 @@ impl Volume {
             && locked.inodes.of_node(node).len() > 1
             && let Ok(stat) = locked.drive.stat(locked.now, node)
         {
-            self.echoes.add_own_save(stat);
+            self.echoes.add_own_save(stat, draft.has_former_name.load(Ordering::Relaxed));
         }
     }
 }

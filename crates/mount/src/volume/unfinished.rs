@@ -5,14 +5,16 @@
 //! made or emptied it and not closed it, or is refused a change afterwards. Only a rewrite clears that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use rushes_drive::{Flush, Hold, NodeId};
 use rushes_ledger::Name;
 use rushes_programs::spot_of;
 
-use super::{Handle, Locked, Volume};
+use super::{Handle, Locked, Volume, Writer};
 use crate::failure::Result;
+use crate::process::{Sender, program_of};
 use crate::takeover::{Entry, Writing};
 
 impl Volume {
@@ -24,12 +26,44 @@ impl Volume {
     }
 
     /// Call it once the drive knows of the change, and before the reply.
-    pub(super) fn record_change(&self, handle: &Handle) {
-        self.record_writing(handle, |was| match was {
-            Writing::Saved => Writing::Changed,
-            Writing::LeftByCommand => Writing::Begun,
-            unsaved => unsaved,
+    pub(super) fn record_change(&self, handle: &Handle, by: Option<Sender>) {
+        let shells = handle.writer.as_ref().filter(|it| by.is_some_and(|by| self.is_shell(it, by)));
+        let is_shells = shells.inspect(|it| it.draft.bytes.spool_small()).is_some();
+        self.record_writing(handle, |was| match (was, is_shells) {
+            (Writing::Saved | Writing::Changed | Writing::ChangedByShell, false) => {
+                Writing::Changed
+            }
+            (Writing::Saved | Writing::Changed | Writing::ChangedByShell, true) => {
+                Writing::ChangedByShell
+            }
+            (Writing::Unclosed | Writing::Begun | Writing::LeftByCommand, false) => Writing::Begun,
+            (Writing::Unclosed | Writing::Begun | Writing::LeftByCommand, true) => {
+                Writing::LeftByCommand
+            }
         });
+    }
+
+    /// A shell ignores a `close` that fails. One that has opened a file may have become a command since.
+    fn is_shell(&self, writer: &Writer, Sender { thread, .. }: Sender) -> bool {
+        let mut last = writer.last_sender.lock();
+        let known = last.filter(|it| it.0 == thread).map(|it| it.1);
+        let is_shell = known.unwrap_or_else(|| {
+            self.callers.is_shell(&writer.opener.program)
+                && program_of(thread).is_some_and(|it| self.callers.is_shell(&it))
+        });
+        last.insert((thread, is_shell)).1
+    }
+
+    /// An unlock confirms what its process has written to the file, and a crash may have lost that.
+    pub(super) fn require_no_lost_writes(&self, handle: &Handle) -> Result<()> {
+        let Some(past) = self.past.get() else { return Ok(()) };
+        let mut lost = past.unsaved.get(&handle.node).into_iter().flatten();
+        let is_own =
+            |it: &u64| self.any_handle(FileHandle(*it)).is_ok_and(|it| it.opener == handle.opener);
+        match handle.has_lost_stores.load(Ordering::Relaxed) || lost.any(is_own) {
+            true => Err(Errno::EIO),
+            false => Ok(()),
+        }
     }
 
     /// The handle has emptied its file.
@@ -50,7 +84,9 @@ impl Volume {
             self.record_writing(handle, |was| match was {
                 _ if left.is_unsaved && left.is_shells && is_commands => Writing::LeftByCommand,
                 _ if left.is_unsaved => was,
-                Writing::Begun | Writing::LeftByCommand if !left.is_closed => Writing::Begun,
+                Writing::Unclosed | Writing::Begun | Writing::LeftByCommand if !left.is_closed => {
+                    Writing::Unclosed
+                }
                 _ => Writing::Saved,
             });
         });

@@ -139,3 +139,44 @@ sys.exit(not any(map(is_passed, sorted(glob.glob('drive/p/*')))))";
     );
     assert_eq!(succeed(in_own_namespace(&script).args([listener, player])), "passed\n");
 }
+
+#[test]
+fn y28_an_ordinary_users_mount_goes_on_passing_frames_after_a_restart_in_playback() {
+    let (studio, a, b) = pair();
+    (1..3).for_each(|shot| drop(render(&b, shot)));
+    b.rushes(&["sync", "--archived"]);
+    studio.stop(&[&a.name]).unwrap();
+    let listener = "import os, socket, subprocess
+s = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET); os.umask(0)
+s.bind('/run/new'); s.listen(); os.rename('/run/new', '/run/rushes-passthrough')
+while True:
+    with s.accept()[0] as c: subprocess.Popen('setpriv --reuid bin --inh-caps +sys_admin --ambient-caps +sys_admin ./rushes serve-backings'.split(), stdin=c, stdout=2)";
+    let player = "import glob, hashlib, mmap, subprocess
+def passed_frame(shot):
+    for name in sorted(glob.glob(f'drive/p/{shot}-*')) * 50:
+        with open(name, 'rb') as file: bytes = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        hashlib.md5(bytes)
+        if int(open('/proc/self/status').read().split('RssShmem:')[1].split()[0]) > 2000: return name, bytes
+        bytes.close()
+    raise SystemExit(f'no frame of shot {shot} was passed')
+name, held = passed_frame(1)
+subprocess.run(['./rushes', 'restart', 'drive'], check=True, stdout=2)
+with open(name, 'rb') as again: assert again.read() == held[:]
+held.close()
+passed_frame(2)";
+    let script = format!(
+        "mount -t tmpfs none /mnt; cp -a {data} /mnt/data; mkdir /mnt/drive; chown -R daemon: /mnt
+         mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse; mount -t tmpfs none /run
+         touch /mnt/rushes; mount --bind {RUSHES} /mnt/rushes; cd /mnt
+         user='setpriv --reuid daemon --regid daemon --clear-groups'
+         /usr/bin/python3 -c \"$0\" >&2 & service=$!
+         until [ -e /run/rushes-passthrough ]; do kill -0 $service; sleep 0.05; done
+         $user ./rushes mount drive --data data --cache 64MiB --passthrough all >&2 & pid=$!
+         trap 'kill -9 $pid $service || true' EXIT
+         until $user test -d drive/p; do kill -0 $pid; sleep 0.1; done
+         $user /usr/bin/python3 -c \"$1\"
+         kill $pid; wait $pid",
+        data = a.data.display(),
+    );
+    succeed(in_own_namespace(&script).args([listener, player]));
+}

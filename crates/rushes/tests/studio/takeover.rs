@@ -1,5 +1,7 @@
 //! Programs outlive their mount's process, whether it crashes or is restarted.
 
+mod unnoticed;
+
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;

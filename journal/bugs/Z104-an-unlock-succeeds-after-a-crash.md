@@ -1,0 +1,10 @@
+# Z104: an unlock succeeds though a crash has lost the write under it
+
+A tester found it. A program locked a file, wrote, and unlocked it, and the mount crashed before the unlock. That returned 0, and the next holder read the old value.
+
+**Cause.** A lost handle may still unlock, and has no writer, so there was nothing to save and nothing failed.
+
+**Fix.** The end of an exclusive lock gives EIO if its process has a lost handle of that file which had unsaved changes. The lock ends all the same.
+The record now tells a file that was only made or emptied by its `open` from one that was written, so `exec 9>job.lock; flock -u 9` still succeeds.
+
+**Test.** `unnoticed::z104_*`.
