@@ -4,12 +4,13 @@
 //! has them. So that is done only where nothing can rest on the last: followers move on within a run,
 //! and workstations build on no checkpoint that is fresh. Any other keeps its row, out of sight.
 
+use super::spots::Last;
 use super::{Op, Step};
 use crate::limits::CHECKPOINT_LIFE;
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_frozen;
 use crate::tree::{Stored, Tree};
-use crate::{Entry, InRun, Recording, TablesMut, Version, VersionId, VersionKind, keys};
+use crate::{Entry, InRun, Put, Recording, Seen, TablesMut, Version, VersionId, VersionKind, keys};
 
 impl<T: TablesMut> Step<'_, T> {
     /// As [`Self::replace_version`], for a save that may be part of a recording, or follow one.
@@ -41,6 +42,25 @@ impl<T: TablesMut> Step<'_, T> {
         let earlier = old.entry.run_ends().find(|it| growth.is_none_or(|new| new.run != it.run));
         stored.entry.recording =
             recording(growth, earlier.filter(|_| old.entry.growth().is_some()));
+    }
+
+    /// Whether a deletion is of an earlier checkpoint of a colleague's recording that goes on. No version
+    /// is made in a conflict, so one would leave a fragment as the file.
+    pub(super) fn has_grown_past(&self, op: &Op, stored: &Stored, seen: &Seen) -> bool {
+        let entry = &stored.entry;
+        self.rules >= crate::Rules::Ninth
+            && entry.is_growing()
+            && entry.author.machine != op.caller.author.machine
+            && entry.made_by != seen.version
+    }
+
+    /// The same for a deletion that came first, which a checkpoint on what it took undoes.
+    pub(super) fn grows_past_deletion(&self, op: &Op, put: &Put, last: &Last) -> bool {
+        self.rules >= crate::Rules::Ninth
+            && put.growth.is_some_and(|it| it.is_growing)
+            && put.base.version() == Some(last.version.op)
+            && !op.is_late
+            && self.deletion_unseen(op, last, put).is_some()
     }
 
     fn checkpoint_before(&self, old: &Entry, new: &Version) -> Option<Version> {

@@ -263,6 +263,8 @@ pub enum NoticeKind {
          saves beside their files, as `name (recovered, …)`; tell an administrator"
     )]
     HistoryLost,
+    #[error("was deleted while it was still being recorded, so it was kept")]
+    StillRecorded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

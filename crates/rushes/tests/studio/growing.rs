@@ -282,8 +282,7 @@ fn a_recording_is_followed_through_renames_by_either_side() {
 }
 
 #[test]
-#[should_panic(expected = "a fragment is the file")]
-fn known_bug_y3_one_that_is_deleted_all_the_same_comes_back_and_goes_on_to_its_end() {
+fn y3_one_that_is_deleted_all_the_same_comes_back_and_goes_on_to_its_end() {
     let (_studio, a, b) = live_pair();
     a.sync();
     let before = jiff::Timestamp::now().to_string();
@@ -296,6 +295,7 @@ fn known_bug_y3_one_that_is_deleted_all_the_same_comes_back_and_goes_on_to_its_e
     feed.close();
     converge(&a, &b);
     assert!(b.read(FEED) == feed.written, "a fragment is the file");
+    assert_told(&b, "still being recorded");
 }
 
 #[test]
