@@ -7,6 +7,29 @@ use crate::Drive;
 use crate::state::queue::{Action, Op};
 
 impl Drive {
+    /// A queued save shows in whatever project a colleague has since moved its folder to, and may not
+    /// follow it there. So a save that goes on from it is meant for the same project.
+    pub(super) fn keep_with_queued_save(&self, op: &mut Op) -> Option<()> {
+        let (to, ..) = op.filling().filter(|_| op.project.is_none())?;
+        let from = op.taken().map_or(to, |it| &it.at);
+        let last = self.queue.last_at(&from.spot()).filter(|_| from.folder == to.folder)?;
+        let earlier = Some(&*self.queue.ops[&last]).filter(|it| !it.is_local())?;
+        let is_known = |it: &_| earlier.ancestors.contains(it) && !earlier.moved_under.contains(it);
+        let lineage = earlier.filling().map(|_| self.lineage(from.folder))?;
+        let is_own_move = lineage.iter().any(|it| self.queue.index.placements.last(it).is_some());
+        self.highest_folder(from.folder).filter(|it| !is_known(it) && !is_own_move)?;
+        op.ancestors.extend(&earlier.ancestors);
+        op.ancestors.sort_unstable();
+        op.ancestors.dedup();
+        op.moved_under = Vec::from_iter(op.ancestors.iter().copied().filter(|it| !is_known(it)));
+        op.source_path = None;
+        if let Action::Put(put) = &mut op.action {
+            put.path_from = earlier.put().and_then(|it| it.path_from);
+            op.folder_path.clone_from(&earlier.folder_path);
+        }
+        Some(())
+    }
+
     /// For an operation that is about to be queued. `None` if it is meant for its file wherever that
     /// is: it ends a save or a lock, or removes what no colleague can have seen.
     pub(super) fn source_path(&self, op: &Op) -> Option<DrivePath> {

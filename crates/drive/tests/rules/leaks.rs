@@ -16,8 +16,11 @@ const STEPS: usize = 60;
 const BOB: MachineId = MachineId(2);
 
 /// Those that can be listed.
-fn folders_at(desk: &mut Station) -> Vec<String> {
+fn folders_at(desk: &mut Station, may_be_renamed: bool) -> Vec<String> {
     let (mut all, mut next) = (Vec::new(), vec!["p".to_owned(), "secret".to_owned()]);
+    if may_be_renamed {
+        next = desk.list("").unwrap_or_default();
+    }
     while let Some(folder) = next.pop() {
         let Ok(names) = desk.list(&folder) else { continue };
         next.extend(
@@ -61,8 +64,41 @@ fn move_folder(desk: &mut Station, from: &str, into: &str, name: &str) -> bool {
     desk.call(|drive, now| drive.confirm_rename(now, &claim, false)).is_ok()
 }
 
+/// Ann changes the projects' names, or Bob's rights end and begin again. Neither shares anything.
+fn stir(hub: &Hub, desks: &mut [Station; 2], project: FileId, dice: &mut SmallRng) {
+    let desk = &mut desks[dice.random_range(0..2)];
+    let names = desk.list("").unwrap_or_default();
+    match (dice.random_range(0..8), names.choose(dice)) {
+        (0, Some(name)) if name.starts_with(['p', 's']) => {
+            _ = desk.rename(&process(), name, &format!("{}{}", &name[..1], dice.random_range(0..3)))
+        }
+        (1, _) => {
+            for access in [None, Some(*[Access::Viewer, Access::Editor].choose(dice).unwrap())] {
+                hub.manage(Action::Grant { user: "bob".into(), project, access });
+                let projects = access.map(|it| (project, it)).into_iter().collect();
+                let bob = ("bob".to_owned(), User { projects, ..User::default() });
+                for desk in &mut *desks {
+                    desk.drive.set_colleagues([(BOB, bob.clone())].into());
+                    desk.run();
+                    assert!(access.is_some() || paths_at_desk(desk).is_empty());
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
 #[test]
 fn random_work_shows_an_outsider_only_what_was_put_in_his_project() {
+    work_at_random(false);
+}
+
+#[test]
+fn so_it_does_while_projects_are_renamed_and_his_rights_change() {
+    work_at_random(true);
+}
+
+fn work_at_random(is_stirred: bool) {
     for seed in 0..SEEDS {
         let ((hub, mut ann, _), mut dice) = (pair(), SmallRng::seed_from_u64(seed));
         ["secret", "secret/d private", "p/d public"]
@@ -81,8 +117,11 @@ fn random_work_shows_an_outsider_only_what_was_put_in_his_project() {
         let mut shared = BTreeSet::new();
 
         for step in 0..STEPS {
+            if is_stirred {
+                stir(&hub, &mut desks, project, &mut dice);
+            }
             let desk = &mut desks[dice.random_range(0..2)];
-            let folders = folders_at(desk);
+            let folders = folders_at(desk, is_stirred);
             let (Some(into), Some(other)) = (folders.choose(&mut dice), folders.choose(&mut dice))
             else {
                 continue;
@@ -128,5 +167,37 @@ fn random_work_shows_an_outsider_only_what_was_put_in_his_project() {
             let leak = reached.iter().find(|it| it.split('/').any(is_leak));
             assert_eq!(leak, None, "seed {seed}, step {step}");
         }
+    }
+}
+
+/// Both have seen `p/shots/cut` and the empty project `closed`.
+fn studio() -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    ["closed", "p/shots"].iter().for_each(|it| _ = a.mkdir(it).unwrap());
+    a.write(&process(), "p/shots/cut", "v1");
+    sync(&mut a, &mut b);
+    ["closed", "p/shots"].iter().for_each(|it| _ = (a.names(it), b.names(it)));
+    (hub, a, b)
+}
+
+#[test]
+fn z129_a_save_that_goes_on_from_a_queued_one_stays_in_the_project_that_that_was_for() {
+    for is_renamed in [false, true] {
+        let ((hub, mut a, mut b), writer) = (studio(), process());
+        let (project, access) = (hub.entry("closed").id, Some(Access::Viewer));
+        hub.manage(Action::Grant { user: "client".into(), project, access });
+        a.stall_uploads_from = 1;
+        a.write(&writer, "p/shots/ending", "secret");
+        b.rename(&process(), "p/shots", "closed/shots").unwrap();
+        b.sync();
+        a.run();
+        a.write(&writer, "closed/shots/ending", "patched secret");
+        is_renamed.then(|| a.rename(&writer, "closed/shots/ending", "closed/shots/last").unwrap());
+        a.stall_uploads_from = u64::MAX;
+        a.sync();
+        let name = if is_renamed { "last" } else { "ending" };
+        assert_eq!(a.names("closed/shots"), ["cut"]);
+        assert_eq!(a.names("p/shots"), [name]);
+        assert_eq!(a.peek(&format!("p/shots/{name}")), "patched secret");
     }
 }

@@ -232,17 +232,25 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(None);
         }
         let sent = &submission.operation.change;
-        let known = &*self.known_as_they_are(sent, &submission.ancestors);
-        let Some(left) = folders_of(sent).find(|it| self.has_left_for_others(op, *it, known))
+        let known = &*self.known_as_they_are(folders_of(sent), &submission.ancestors);
+        // Where something goes is judged by what the sender knew of that end alone.
+        let (into, above_into) = (folders_of(sent).last(), submission.ancestors.clone());
+        let above_into = &*self.known_as_they_are(into.into_iter(), &above_into);
+        let ends = into.map(|it| (it, above_into)).into_iter();
+        let mut ends = folders_of(sent).map(|it| (it, known)).chain(ends);
+        let Some((left, known_above)) = ends.find(|it| self.has_left_for_others(op, it.0, it.1))
         else {
             return Ok(self.as_back_from_detour(op, sent));
         };
         // Its project is none any more, and the sender may make no other.
         let was_project =
             |id: &FileId| self.former_places(*id).iter().any(|it| it.folder == FileId::ROOT);
-        if known.iter().any(was_project)
+        if known_above.iter().any(was_project)
             && !op.caller.user.may_create_projects()
-            && self.former(op, left, known).ok().is_none_or(|it| it.place.folder == FileId::ROOT)
+            && self
+                .former(op, left, known_above)
+                .ok()
+                .is_none_or(|it| it.place.folder == FileId::ROOT)
         {
             return Err(self.refuse_as_strayed(op, submission));
         }
@@ -281,15 +289,18 @@ impl<T: TablesMut> Step<'_, T> {
             _ => None,
         };
         if let Some(to) = to {
-            to.folder = self.stand_in(op, to.folder, known)?;
+            to.folder = self.stand_in(op, to.folder, above_into)?;
         }
         Ok(Some(change))
     }
 
-    /// `known`, without the project that `change` is in now if the sender knew that as a folder of another.
-    fn known_as_they_are<'k>(&mut self, change: &Change, known: &'k [FileId]) -> Cow<'k, [FileId]> {
-        let mut projects =
-            Vec::from_iter(folders_of(change).map(|it| self.lineage(it).ids.first().copied()));
+    /// `known`, without the project that `folders` are in now if the sender knew that as a folder of another.
+    fn known_as_they_are<'k>(
+        &mut self,
+        folders: impl Iterator<Item = FileId>,
+        known: &'k [FileId],
+    ) -> Cow<'k, [FileId]> {
+        let mut projects = Vec::from_iter(folders.map(|it| self.lineage(it).ids.first().copied()));
         projects.dedup();
         let was_folder = |it: &Place| it.folder != FileId::ROOT && known.contains(&it.folder);
         match projects[..] {
@@ -400,13 +411,20 @@ impl<T: TablesMut> Step<'_, T> {
     fn former(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<Former, Hold> {
         let lineage = self.lineage(folder);
         let project = lineage.ids.first().filter(|it| !known.contains(it));
-        let (&project, &last) = project.zip(lineage.ids.last()).ok_or(Hold::Forbidden)?;
+        let (mut project, &last) =
+            project.copied().zip(lineage.ids.last()).ok_or(Hold::Forbidden)?;
         let (mut id, mut below) = (last, Vec::new());
         for _ in 0..MAX_FOLDER_DEPTH {
             let places = self.former_places(id);
             let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
             if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
-                return Ok(Former { place, below });
+                if !self.has_left_for_others(op, place.folder, known) {
+                    return Ok(Former { place, below });
+                }
+                // The folder that it was in has gone too.
+                below.insert(0, place.name);
+                (id, project) = (place.folder, self.lineage(place.folder).ids[0]);
+                continue;
             }
             let first = self.place_on_arrival(id, project).filter(|it| known.contains(&it.folder));
             let place = first.or_else(|| Some(self.tables.stored(id)?.entry.place()));

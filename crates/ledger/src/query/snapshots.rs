@@ -6,10 +6,10 @@ use super::View;
 use crate::access::Caller;
 use crate::rows::Rows;
 use crate::tenure::project_of_snapshot;
-use crate::tree::Tree;
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, Attributes, Cursor, FileId, FrozenBody, FrozenEntry, FrozenFolder, FrozenRow, Name,
-    Page, Refusal, Rules, Snapshot, SnapshotState, Tables, Time, VersionId, keys,
+    Page, Refusal, Rules, Snapshot, SnapshotState, Tables, Time, User, VersionId, keys,
 };
 
 impl Caller {
@@ -108,7 +108,8 @@ impl<T: Tables> View<'_, T> {
         })
     }
 
-    /// A page with no items, unless it comes to an entry that the asker may not see.
+    /// A page with no items, unless it comes to an entry that the asker may not see, or that a restore
+    /// would bring to new readers.
     fn require_whole_snapshot(
         &self,
         snapshot: u64,
@@ -116,14 +117,32 @@ impl<T: Tables> View<'_, T> {
     ) -> Result<Page<FrozenEntry>, Refusal> {
         let whole = self.tables.row(&keys::snapshot(snapshot)).filter(|it| self.sees_snapshot(it));
         let whole: Snapshot = whole.ok_or(Refusal::NotFound)?;
-        if self.caller.may(Access::Viewer, whole.project) {
+        let home = self.home_of(&whole);
+        let is_new = |it: &User| it.access(home).is_some() && it.access(whole.project).is_none();
+        let is_member = self.caller.may(Access::Viewer, whole.project);
+        if is_member && (home == whole.project || !self.tables.all(keys::USERS).iter().any(is_new))
+        {
             return Ok(Page { items: Vec::new(), next: None });
         }
         let withheld = self.page_of(&keys::frozen_rows(snapshot), from, |row: FrozenRow| {
-            (!self.sees_row(&whole, &row)).then_some(())
+            let is_here = |it: Stored| {
+                let above = self.tables.lineage(it.entry.parent);
+                it.entry.name == row.name
+                    && [above.project_of(&it.entry), self.tables.project_of_stored(&it)]
+                        == [home; 2]
+            };
+            (!self.tables.stored(row.version.0).is_some_and(is_here)).then_some(())
         });
-        let why = "part of that snapshot stayed in a project that you may not see, or has been renamed; \
-                   copy from its folder instead, or ask someone who has both projects";
+        let why = match is_member {
+            true => {
+                "part of that snapshot, or a name in it, stayed in a project with other members when its \
+                     folder moved; copy what they may have from its folder instead"
+            }
+            false => {
+                "part of that snapshot, or a name in it, stayed in a project that you may not see; \
+                      copy from its folder instead"
+            }
+        };
         match withheld.items[..] {
             [] => Ok(Page { items: Vec::new(), next: withheld.next }),
             _ => Err(Refusal::Invalid(why.into())),

@@ -451,6 +451,19 @@ fn y4_a_conflict_with_only_one_side_is_never_made_in_the_trash() {
 }
 
 #[test]
+fn z120_a_stand_in_is_made_in_no_folder_that_has_left_too() {
+    let (mut studio, _, cut) = studio();
+    let audio = studio.folder(A, cut.id, "audio");
+    let save = studio.creation(audio.id, "mix", SECRET);
+    let save = queued(&mut studio, save);
+    studio.commit(B, rename_of(&audio, studio.project, "audio"));
+    studio.commit(B, rename_of(&cut, studio.project, "cut"));
+    let file = studio.resend(A, &save).unwrap().file().unwrap();
+    assert_eq!(studio.file(file).path.to_string(), "/closed/cut/audio/mix");
+    assert_private(&studio);
+}
+
+#[test]
 fn z121_a_folder_that_becomes_a_project_again_gives_nobody_more_than_they_had_in_it() {
     for access in [None, Some(Access::Viewer), Some(Access::Editor)] {
         let (mut studio, closed, _) = studio();
@@ -475,4 +488,31 @@ fn z122_a_shared_folders_snapshot_and_reservations_show_no_name_that_stayed_behi
     studio.commit(A, rename_of(&cut, studio.project, "cut"));
     let frozen = Vec::from_iter(frozen_for_guest(&studio).into_iter().map(|it| it.name));
     assert_eq!((frozen, studio.totals().reservations), (vec![name("notes")], 0));
+}
+
+#[test]
+fn z126_a_queued_move_does_not_follow_its_destination_to_a_project_of_its_own() {
+    let (mut studio, closed, cut) = studio();
+    let budget = studio.create(A, closed, "budget", SECRET);
+    let sent = queued(&mut studio, rename_of(&budget, cut.id, "budget"));
+    studio.commit(HUB, rename_of(&cut, FileId::ROOT, "cut"));
+    grant(&mut studio, cut.id, Some(Access::Viewer));
+    studio.resend(A, &sent).unwrap();
+    assert_eq!(studio.file(budget.id).path.to_string(), "/closed/cut/budget");
+    assert_private(&studio);
+}
+
+#[test]
+fn z123_a_shared_folders_snapshot_is_not_restored_if_part_of_it_stayed_behind() {
+    for (has_stayed, has_guest) in [(true, true), (true, false), (false, true)] {
+        let (mut studio, closed, cut) = studio();
+        let (budget, film) = (studio.create(A, cut.id, "budget", SECRET), studio.project);
+        studio.take_snapshot(1, cut.id);
+        studio.do_chores();
+        has_stayed.then(|| studio.commit(A, rename_of(&budget, closed, "budget")));
+        (!has_guest).then(|| grant(&mut studio, film, None));
+        studio.commit(A, rename_of(&cut, film, "cut"));
+        let whole = Query::Frozen { folder: FrozenFolder::Whole(1), from: Cursor::default() };
+        assert_eq!(studio.ask(A, whole).is_err(), has_stayed && has_guest);
+    }
 }
