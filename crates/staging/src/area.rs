@@ -47,6 +47,8 @@ pub(crate) struct Folder {
     /// A stream of writes goes on in a new spool after about this much.
     pub spool_limit_bytes: AtomicU64,
     pub spooled_bytes: AtomicU64,
+    /// How many spools that no longer count there are still on the disk.
+    pub leaving: AtomicU64,
     spools: Mutex<BTreeMap<SpoolName, Weak<Spool>>>,
     may_delete: AtomicBool,
     full: AtomicBool,
@@ -62,6 +64,7 @@ impl Staging {
             held: Share::default(),
             spool_limit_bytes: MAX_SPOOL_BYTES.into(),
             spooled_bytes: 0.into(),
+            leaving: 0.into(),
             spools: Mutex::default(),
             may_delete: false.into(),
             full: false.into(),
@@ -159,6 +162,11 @@ impl Staging {
     /// About how much of the disk its spools take.
     pub fn spooled_bytes(&self) -> u64 {
         self.folder.spooled_bytes.load(SeqCst)
+    }
+
+    /// Whether the disk is about to get room back that [`Self::spooled_bytes`] no longer counts.
+    pub fn is_deleting(&self) -> bool {
+        self.folder.leaving.load(SeqCst) > 0
     }
 
     /// With little disk, it must come back in smaller steps than [`MAX_SPOOL_BYTES`].

@@ -349,8 +349,25 @@ impl Spool {
     }
 }
 
+/// One spool's part in [`Folder::leaving`].
+struct Leaving(Arc<Folder>);
+
+impl Leaving {
+    fn of(folder: &Arc<Folder>) -> Self {
+        folder.leaving.fetch_add(1, SeqCst);
+        Self(folder.clone())
+    }
+}
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        self.0.leaving.fetch_sub(1, SeqCst);
+    }
+}
+
 impl Drop for Spool {
     fn drop(&mut self) {
+        let leaving = Leaving::of(&self.folder);
         self.folder.unregister(self.name);
         self.folder.spooled_bytes.fetch_sub(*self.disk_bytes.get_mut(), SeqCst);
         if *self.retained.get_mut() > 0 || !self.folder.may_delete() {
@@ -359,7 +376,10 @@ impl Drop for Spool {
         // The next start removes whatever is left, so failing to delete loses only space.
         let path = path_of(&self.folder, self.name);
         if self.len() > INLINE_DELETE_BYTES {
-            thread::spawn(|| fs::remove_file(path));
+            thread::spawn(move || {
+                let _ = fs::remove_file(path);
+                drop(leaving);
+            });
         } else if self.len() > MAX_INLINE_BYTES {
             let _ = fs::remove_file(path);
         } else {

@@ -16,8 +16,8 @@ pub fn on_an_old_kernel() -> (TempDir, Studio, Workstation, Workstation) {
     with_preloaded(include_str!("support/old_kernel.c"))
 }
 
-/// Two workstations whose mounts have this C in front of their library.
-pub fn with_preloaded(text: &str) -> (TempDir, Studio, Workstation, Workstation) {
+/// The program with this C in front of its library, and the folder that holds it.
+pub fn preloaded_program(text: &str) -> (TempDir, PathBuf) {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let [source, mask, program] = ["mask.c", "mask.so", "rushes"].map(|it| folder.path().join(it));
     fs::write(&source, text).unwrap();
@@ -25,6 +25,12 @@ pub fn with_preloaded(text: &str) -> (TempDir, Studio, Workstation, Workstation)
     let script = format!("#!/bin/sh\nLD_PRELOAD='{}' exec '{RUSHES}' \"$@\"\n", mask.display());
     fs::write(&program, script).unwrap();
     fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    (folder, program)
+}
+
+/// Two workstations that run such a program.
+pub fn with_preloaded(text: &str) -> (TempDir, Studio, Workstation, Workstation) {
+    let (folder, program) = preloaded_program(text);
     let studio = Studio::up(&Spec { binary: Some(program), ..Studio::spec(&[("soho", 2)]) });
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
     (folder, studio, a, b)

@@ -184,6 +184,7 @@ fn is_draining(parts: &Parts, is_patient: bool) -> bool {
             || !drafts_to_free(parts).is_empty()
             || window.is_freeing.load(Relaxed)
             || staged.snapshot_count() > 0
+            || staged.staging.is_deleting()
     };
     let may_give_room = match is_patient {
         true => {

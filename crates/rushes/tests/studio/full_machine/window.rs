@@ -124,6 +124,29 @@ fn w87_so_does_one_on_a_disk_that_gives_scattered_writes_more_room() {
     assert!(b.read(MOVIE) == graded);
 }
 
+/// A large spool is deleted by a thread of its own, which a busy machine may hold up.
+#[test]
+fn w87_a_write_waits_for_the_room_of_spools_that_are_being_deleted() {
+    let slow = r#"#include <fcntl.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int unlink(const char *path) {
+    struct stat it;
+    if (strstr(path, ".spool") && !stat(path, &it) && it.st_size > 16 << 20) sleep(8);
+    return unlinkat(AT_FDCWD, path, 0);
+}"#;
+    let (_folder, program) = crate::old_kernels::preloaded_program(slow);
+    let spec =
+        Spec { binary: Some(program), cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1)]) };
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", 3 * DISK_BYTES));
+    let (a, part) = (studio.workstation("soho-1"), random_bytes(1, MIB));
+    a.write(MOVIE, "");
+    let mut file = File::options().write(true).open(a.path(MOVIE)).unwrap();
+    (0..4 * DISK_BYTES / MIB).for_each(|_| file.write_all(&part).unwrap());
+    close(file).unwrap();
+}
+
 #[test]
 fn w87_a_mapped_edit_whose_stores_were_refused_is_no_version_and_its_author_is_told() {
     let (_studio, a, b) = with_a_small_disk(DISK_BYTES);
