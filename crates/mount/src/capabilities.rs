@@ -37,6 +37,8 @@ pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Resul
     volume.inodes.lock().can_expire_names = volume.workstation.waits_for_hub()
         == rushes_workstation::WaitForHub::Off
         && config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
+    volume.inodes.lock().asks_about_folders =
+        volume.workstation.waits_for_hub() == rushes_workstation::WaitForHub::All;
     if volume.passthrough.is_some() && config.add_capabilities(InitFlags::FUSE_PASSTHROUGH).is_ok()
     {
         // So the drive can still be a layer of an overlay.

@@ -240,6 +240,8 @@ pub(crate) struct Inodes {
     /// Kernels before 6.2 can only drop a cached name, which takes their paths away from the open
     /// files and working folders at it. So they may cache only that a name is missing.
     pub can_expire_names: bool,
+    /// `stat .` looks up no name, and must wait for the hub's news too.
+    pub asks_about_folders: bool,
     /// Files that a rename has replaced, until it is answered. Their names still lead to them.
     pub being_replaced: Vec<NodeId>,
     /// The names of the echo that is under way.
@@ -265,6 +267,7 @@ impl Inodes {
     pub fn new(root: FileAttr) -> Self {
         let mut inodes = Self {
             can_expire_names: false,
+            asks_about_folders: false,
             being_replaced: Vec::new(),
             echoed: Vec::new(),
             listings: HashMap::new(),
@@ -298,7 +301,14 @@ impl Inodes {
         let inode = self.by_number.get(&number);
         let depends = inode
             .is_some_and(|it| it.former.is_some() || it.is_renamed_over || it.growing.is_some());
-        if depends { Duration::ZERO } else { CACHE_TIME }
+        if depends || self.asks_about(number) { Duration::ZERO } else { CACHE_TIME }
+    }
+
+    /// The root must answer without the hub, or nothing could tell that the drive is mounted.
+    pub fn asks_about(&self, number: INodeNo) -> bool {
+        self.asks_about_folders
+            && number != INodeNo::ROOT
+            && self.by_number.get(&number).is_some_and(|it| it.shows == Shows::Folder)
     }
 
     pub fn of_node(&self, node: NodeId) -> &[INodeNo] {

@@ -718,10 +718,14 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            if offset == 0 {
-                volume.note_listing(sender, inode).await;
-            }
-            let listed = volume.list(sender, inode, handle, offset as usize, &mut reply).await;
+            let listing = async {
+                if offset == 0 {
+                    volume.await_news(sender).await?;
+                    volume.note_listing(sender, inode).await;
+                }
+                volume.list(sender, inode, handle, offset as usize, &mut reply).await
+            };
+            let listed = listing.await;
             answer!(reply, volume.as_source(sender, listed).await);
         });
     }

@@ -61,9 +61,12 @@ impl Volume {
         sender: Sender,
         number: INodeNo,
     ) -> Result<(FileAttr, Duration)> {
+        if self.waits_for_commits() && self.inodes.lock().asks_about(number) {
+            self.await_news(sender).await?;
+        }
         let mut attributes = self.attributes(number).await?;
         let time = self.inodes.lock().attributes_time(number);
-        if !time.is_zero() {
+        if !time.is_zero() || attributes.kind == fuser::FileType::Directory {
             return Ok((attributes, time));
         }
         let caller = self.callers.identify(sender).await;

@@ -49,6 +49,36 @@ fn a_task_finds_what_the_last_one_left_on_another_node() {
 }
 
 #[test]
+fn z105_so_does_one_that_keeps_its_folder_open_or_works_in_it() {
+    let (studio, a, b) = pair("all");
+    let steps = "import os; folder = os.open('.', os.O_RDONLY)
+while True:
+    print(len(os.listdir(folder)) if input() else oct(os.stat('.').st_mode)[-3:], flush=True)";
+    let mut task = std::process::Command::new("python3");
+    let piped = std::process::Stdio::piped;
+    task.args(["-c", steps]).current_dir(a.path("p")).stdin(piped()).stdout(piped());
+    let mut task = task.spawn().unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(task.stdout.take().unwrap()));
+    for (turn, (change, question, answer)) in [
+        ("true", "list", "1"),
+        ("true", "", "755"),
+        ("chmod 750 p", "", "750"),
+        ("echo > p/frame", "list", "2"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        (turn > 1).then(|| studio.pause(&[&a.name]).unwrap());
+        b.shell(change);
+        writeln!(task.stdin.as_mut().unwrap(), "{question}").unwrap();
+        (turn > 1).then(|| studio.resume(&[&a.name]).unwrap());
+        assert_eq!(lines.next().unwrap().unwrap(), answer);
+    }
+    task.kill().unwrap();
+    task.wait().unwrap();
+}
+
+#[test]
 fn a_save_outlives_a_gateway_that_is_destroyed_as_its_close_returns() {
     let (studio, a, b) = pair("saves");
     let movie = random_bytes(1, 20 * MIB);
