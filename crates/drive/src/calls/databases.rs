@@ -93,6 +93,7 @@ impl Drive {
             needs_shared_journal,
         };
         self.locks.databases.insert(node, database);
+        shown.saved.into_iter().for_each(|it| self.note_committed_database(it));
         Ok(())
     }
 

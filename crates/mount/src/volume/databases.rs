@@ -280,6 +280,20 @@ impl Volume {
         }
     }
 
+    /// The same before an unlink, with which the last connection follows its last checkpoint.
+    pub(super) async fn save_before_log_goes(&self, remover: ProcessId, name: &[u8]) {
+        for node in self.databases.nodes() {
+            let [_, log] = self.workstation.with_drive(|drive, _| drive.journals_of(node));
+            if log.is_some_and(|it| it.name.as_bytes() == name)
+                && let Some(connection) = self.connection(node, Some(remover))
+                && connection.opener == remover
+            {
+                // Its unlock or `close` meets the same failure, and reports it.
+                self.save_database(&connection).await.ok();
+            }
+        }
+    }
+
     /// The write may have completed a commit. Unless that is synced, no later call could fail it.
     pub async fn save_logged_commit(&self, log: FileHandle, frame: u64) -> Result<()> {
         let log = self.handle(log)?;

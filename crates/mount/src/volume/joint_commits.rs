@@ -146,6 +146,9 @@ impl Volume {
         removal: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let Some(named) = SuperJournal::named(name) else {
+            if name.ends_with(JOURNAL_SUFFIXES[1]) {
+                self.save_before_log_goes(committer, name).await;
+            }
             let removed = removal.await?;
             if name.ends_with(JOURNAL_SUFFIXES[0]) {
                 self.save_unlocked_commits(committer).await?;

@@ -67,6 +67,9 @@ pub struct Draft {
     /// For a database with a write-ahead log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log: Option<Box<LogReach>>,
+    /// For a database, its last save that the hub has. A colleague's version may take that one's place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed: Option<Box<Saved>>,
     #[serde(skip)]
     pub live: Live,
 }

@@ -6,12 +6,12 @@
 use rushes_programs::sqlite::{LogPosition, LogReach};
 
 use super::journal_places;
-use crate::{Content, DraftId, Drive, Now};
+use crate::{Content, DraftId, Drive, Now, Saved};
 
 pub struct InterruptedLog {
     pub database: DraftId,
     pub reach: LogReach,
-    /// The database's last save, unless its name shows a colleague's.
+    /// The database's last save, unless that has been set aside.
     pub base: Option<Content>,
     /// The log as it was being written, and as it was last synced.
     pub draft: Option<DraftId>,
@@ -30,6 +30,24 @@ impl Drive {
     pub fn note_new_log(&mut self, database: DraftId, salt: [u32; 2]) {
         if let Some(draft) = self.drafts.all.edit(&database) {
             draft.log.get_or_insert_default().latest = Some(salt);
+        }
+    }
+
+    /// The hub has this save, which an open database may go on from.
+    pub(crate) fn note_committed_database(&mut self, saved: Saved) {
+        let drafts = self.locks.databases.values().filter_map(|it| it.draft);
+        for id in Vec::from_iter(drafts) {
+            let Some(draft) = self.drafts.all.edit_volatile(&id) else { continue };
+            if draft.basis.base.version() == Some(saved.version)
+                && !matches!(saved.content, Content::Staged { .. })
+                && draft.committed.as_deref() != Some(&saved)
+            {
+                draft.committed = Some(saved.clone().into());
+                // The start of a log writes the row.
+                if draft.log.is_some() {
+                    self.drafts.all.edit(&id);
+                }
+            }
         }
     }
 
@@ -53,8 +71,9 @@ impl Drive {
             let log = log?.spot();
             let saved = self.shown_at(&log).filter(|it| it.is_local).and_then(|it| it.saved);
             let last = draft.mark.as_ref().map(|it| it.saved.clone()).or_else(|| {
-                let shown = self.shown_at(&draft.place.spot())?.saved;
-                shown.filter(|it| Some(it.version) == draft.basis.base.version())
+                let shown = self.shown_at(&draft.place.spot()).and_then(|it| it.saved);
+                let mut known = shown.into_iter().chain(draft.committed.as_deref().cloned());
+                known.find(|it| Some(it.version) == draft.basis.base.version())
             });
             Some(InterruptedLog {
                 database: *id,

@@ -263,3 +263,19 @@ fn w29_a_database_that_cannot_be_read_offline_is_not_called_malformed() {
     let answer = Connection::open(&b.path("p/db")).run("select count(*) from t");
     assert!(answer.contains("disk I/O error"), "{answer}");
 }
+
+#[test]
+fn z103_unsynced_commits_outlast_a_crash_just_after_the_last_connection_has_removed_the_log() {
+    let (studio, a) = alone_with_database();
+    assert_eq!(sql(&a.path("p/db"), "pragma journal_mode = wal"), "wal");
+    let mut shell = pausing(&studio);
+    shell.env("PAUSE_AFTER", "db-wal");
+    let mut connection = Connection::start(shell, "-batch", &a.path("p/db"));
+    assert_eq!(connection.run(&format!("pragma synchronous = off; {}", insert("one", 1))), "");
+    connection.send(".open :memory:\n");
+    wait_for_pause(&connection);
+    studio.crash_and_restart(&a.name);
+    drop(connection);
+    a.sync();
+    assert_eq!(sql_on_copy(&a.path("p/db"), CHECK), "ok\nfirst,one");
+}

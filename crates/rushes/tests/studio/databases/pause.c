@@ -1,5 +1,5 @@
 /* Preloaded into sqlite3, this stops it as it looks for a journal, while the file $PAUSE exists,
-   and just before it removes a file with $PAUSE_AT in its name. */
+   and just before it removes a file with $PAUSE_AT in its name, or just after one with $PAUSE_AFTER. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <signal.h>
@@ -19,5 +19,9 @@ int unlink(const char *path) {
     if (getenv("PAUSE_AT") && strstr(path, getenv("PAUSE_AT"))) {
         raise(SIGSTOP);
     }
-    return unlinkat(AT_FDCWD, path, 0);
+    int result = unlinkat(AT_FDCWD, path, 0);
+    if (result == 0 && getenv("PAUSE_AFTER") && strstr(path, getenv("PAUSE_AFTER"))) {
+        raise(SIGSTOP);
+    }
+    return result;
 }

@@ -114,3 +114,15 @@ fn w113_nor_does_another_programs_sync() {
     let last = a.history("p/db").pop().unwrap();
     assert_eq!(sql_on_copy(last["file"].as_str().unwrap().as_ref(), CHECK), "ok\nfirst");
 }
+
+#[test]
+fn u15_a_desks_clean_stop_saves_logged_commits() {
+    let (studio, a, b) = Studio::pair();
+    let connection = after_two_commits(&a, "wal");
+    studio.stop(&[&a.name]).unwrap();
+    drop(connection);
+    studio.start(&[&a.name]).unwrap();
+    sync(&a, &b);
+    assert_eq!(sql_on_copy(&b.path("p/wal"), CHECK), "ok\nfirst,one,two");
+    assert_no_conflicts(&[&a, &b]);
+}
