@@ -23,6 +23,8 @@ A store that this studio has accepted before offers its bucket to such a hub, wh
 
 **Wrong guess.** The hub was first to read the log through any store that called. But a store that has never been accepted does not listen until it is, so a new studio would have waited for ever.
 
-**Cost.** A new studio's desks are offline until its first store runs. Scripts that start a store and a desk together then met an offline desk, so a workstation's `join` waits up to five seconds for a first store that has joined.
+**Cost.** A new studio's desks are offline until its first store runs. Scripts that start a store and a desk together then met an offline desk, so a workstation's `join` waits up to two seconds for a first store that has joined.
+
+**The fix broke `join`.** That wait was at first five seconds, and an applicant gives each attempt four. So no workstation could join between the first store's `join` and its start. The wait is now derived from the applicant's. A first test of this passed without the fix, because the lab enrols a machine only as it starts it.
 
 **Test.** `true_end::h115_*`.

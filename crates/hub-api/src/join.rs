@@ -20,7 +20,8 @@ use crate::{Enrolment, EnrolmentError, HubError, InvitationSecret, Roster, Secre
 
 /// Long enough for an election, or for a replica to start.
 const MAX_JOIN_TIME: Duration = Duration::from_secs(20);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long one replica has to answer.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The only protocol that a machine without a certificate may use.

@@ -2,20 +2,17 @@
 //! and its bucket back, or to set up a new studio.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_hub_api::HubError;
-use rushes_hub_api::join::Application;
+use rushes_hub_api::join::{ATTEMPT_TIMEOUT, Application};
 use rushes_hub_api::protocol::Request;
 use rushes_ledger::{self as ledger, Action, InvitationId};
 
 use super::Service;
 use crate::replica::{Doubt, Unavailable};
 
-/// For a first store that has joined, and may be starting just now.
-const FIRST_STORE_PATIENCE: Duration = Duration::from_secs(5);
 const FRESH_INVITATION: &str = "the bucket. An invitation from before it started may have been \
     used, so make a new one with `rushes invite --role store`";
 
@@ -68,14 +65,15 @@ impl Service {
         }
     }
 
-    /// A workstation that is mounted as soon as it has joined would otherwise start offline.
+    /// A workstation that is mounted as soon as it has joined would otherwise start offline, if the
+    /// first store is starting just now. The applicant must still be waiting afterwards.
     pub(super) async fn await_first_store(&self, it: &Application) {
         let invitation = ledger::invitation(&self.replica.applied_view(), it.secret.id());
         if invitation.is_some_and(|it| it.role == Role::Workstation)
             && self.is_founding()
             && !self.replica.store_addresses().is_empty()
         {
-            drop(tokio::time::timeout(FIRST_STORE_PATIENCE, self.replica.vouched()).await);
+            drop(tokio::time::timeout(ATTEMPT_TIMEOUT / 2, self.replica.vouched()).await);
         }
     }
 

@@ -84,6 +84,18 @@ fn h115_a_disk_from_before_the_first_store_serves_no_desk_and_then_catches_up() 
 }
 
 #[test]
+fn h115_a_desk_joins_a_new_studio_whose_first_store_has_joined_but_not_started() {
+    let studio = Studio::up(&Spec { stores: 0, ..Studio::spec(&[("soho", 1)]) });
+    let invitations: [&[&str]; 2] = [&["--role", "store"], &["--user", "ana", "--office", "soho"]];
+    for (name, flags) in ["store", "desk"].into_iter().zip(invitations) {
+        let token = studio.administer(&[&["invite"], flags].concat()).unwrap();
+        let mut join = rushes(&["join", token.trim(), "--name", name, "--listen", "127.0.0.1:1"]);
+        succeed(join.arg("--data").arg(studio.scratch().join(name)));
+    }
+    assert!(users(&studio).contains("ana"));
+}
+
+#[test]
 fn h9_an_old_disk_honours_only_a_stores_invitation_that_it_has_just_made() {
     let (studio, ..) = Studio::pair();
     let invite = || studio.administer(&["invite", "--role", "store"]).unwrap();
