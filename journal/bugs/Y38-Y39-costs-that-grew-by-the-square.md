@@ -13,6 +13,16 @@ An offer takes its room only once its uplink's turn has come, or one slow office
 failure with a known text, so release 1's workstations understand it, and try again later. With 192 MiB, an unoptimised store still grew by 404 MiB beside 40
 desks, and with 128 MiB by 367, against 760 before. The budget also caps a store at 128 MiB for each of the bucket's round trips, which was not measured.
 
-**Not attempted.** One file that every reconnecting desk has saved still costs the hub by the cube. Sending only a file's last
-entry in each message would drop steps from `rushes changes`. The leader's growth (K21), streams' budget (D117) and the
-reconnection of 400 on S3 (U24) were not looked at.
+## One file that every desk has saved
+
+**Showed.** With 100 desks that had each queued 25 saves of one file, the hub took eight times as long as with files of their own.
+
+**Cause.** Each save sent the file's whole entry, with every side, to every desk. That is saves times sides times desks.
+
+**Fix.** A save that changes only a conflict's sides is no longer a turn of its own, since `rushes changes` prints nothing for it. And a feed sends a crowded conflict's sides once, and afterwards only how they differ. The difference is worked out once for all followers.
+
+**Not chosen.** Sending only a file's last entry in each message saves nothing while followers keep up, and could move a save behind its marker.
+
+**What is left.** Each save still reads and writes its file's row, with up to 1,024 sides, and its author's reply carries them. A feed remembers 256 crowded conflicts, and sends any others whole.
+
+**Tests.** `crowding::y39_*` failed without the first half. `fanout::tests::y39_*` need the new message, so they cannot run on the old code.

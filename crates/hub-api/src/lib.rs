@@ -6,6 +6,7 @@
 pub mod activity;
 mod client;
 pub mod colleagues;
+pub mod crowded;
 mod enrolment;
 mod error;
 pub mod fate;

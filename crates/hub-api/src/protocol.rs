@@ -308,6 +308,9 @@ pub enum FeedMessage {
     Changes {
         steps: Vec<Step>,
         position: Position,
+        /// For [`crate::crowded::Crowded::complete`].
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        patches: Vec<(usize, crate::crowded::SidePatch)>,
     },
     /// The pages of one listing come together, and all hold at the position last sent.
     Pages(Vec<ListingPage>),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_ledger::{Entry, FileId, NameKey, Position, Query, Spot, Stretch};
+use rushes_ledger::{Entry, FileId, NameKey, Position, Query, Side, Spot, Stretch};
 use rushes_wire::{Call, Priority};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::HubClient;
 use super::link::HubConnection;
+use crate::crowded::Crowded;
 use crate::protocol::{
     FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_EXPLORED_AT_ONCE,
     MAX_WATCHED_FOLDERS, Request, Response, unpack,
@@ -316,7 +317,7 @@ impl Follower {
         let mut call = self.subscribe(connection);
         let (mut listing, listing_wanted) =
             (Vec::new(), self.watcher.0.lock().listing_wanted.clone());
-        let mut moved_at = Instant::now();
+        let (mut moved_at, mut crowded) = (Instant::now(), Crowded::default());
         loop {
             let stuck_at = self.stuck_at(moved_at);
             let items = tokio::select! {
@@ -329,7 +330,7 @@ impl Follower {
                         if !matches!(&message, FeedMessage::Changes { steps, .. } if steps.is_empty()) {
                             moved_at = Instant::now();
                         }
-                        self.handle(message, &mut listing)
+                        self.handle(message, &mut listing, &mut crowded)?
                     }
                     _ => return Err(HubError::wrong_reply()),
                 },
@@ -352,10 +353,16 @@ impl Follower {
         self.watcher.0.lock().listing_wanted_since().max(moved_at) + LISTING_PATIENCE
     }
 
-    fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Vec<FeedItem> {
+    fn handle(
+        &mut self,
+        message: FeedMessage,
+        listing: &mut Vec<Entry>,
+        crowded: &mut Crowded<Vec<Side>>,
+    ) -> Result<Vec<FeedItem>, HubError> {
         let (mut wishes, mut items) = (self.watcher.0.lock(), Vec::new());
         match message {
-            FeedMessage::Changes { steps, position } => {
+            FeedMessage::Changes { mut steps, position, patches } => {
+                crowded.complete(&mut steps, patches)?;
                 self.position = position;
                 if !steps.is_empty() {
                     wishes.drop_offers();
@@ -364,6 +371,7 @@ impl Follower {
             }
             FeedMessage::Reset { position, history_lost } => {
                 (self.position, self.must_reset) = (position, false);
+                *crowded = Crowded::default();
                 wishes.drop_offers();
                 wishes.unreached.take_if(|_| history_lost);
                 items.push(FeedItem::Reset { position, history_lost });
@@ -392,7 +400,7 @@ impl Follower {
         }
         wishes.unreached.take_if(|wanted| wanted.index <= self.position.index);
         wishes.backlog_end.take_if(|end| end.index <= self.position.index);
-        items
+        Ok(items)
     }
 
     async fn deliver(&self, item: FeedItem) {

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_format::codec;
 use rushes_hub_api::Step;
+use rushes_hub_api::crowded::{Crowded, SidePatch, crowded_entry};
 use rushes_hub_api::protocol::{FeedMessage, MAX_REPLY_BYTES, MAX_WATCHED_FOLDERS};
-use rushes_ledger::{Audience, Event, FileId, News, Position, User};
+use rushes_ledger::{Audience, Event, FileId, News, Position, Side, Update, User};
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64;
@@ -64,6 +65,16 @@ pub(super) struct Dropped;
 struct Measured {
     applied: Arc<Applied>,
     event_bytes: Vec<usize>,
+    /// By the event's number.
+    abridged: HashMap<usize, Abridged>,
+}
+
+/// A crowded conflict's news, for a follower that was sent the one before.
+struct Abridged {
+    /// That one's log index.
+    since: u64,
+    without_sides: News,
+    patch: SidePatch,
 }
 
 impl std::ops::Deref for Measured {
@@ -77,6 +88,8 @@ impl std::ops::Deref for Measured {
 pub(super) struct Fanout {
     state: Mutex<State>,
     position: watch::Sender<Position>,
+    /// Each with the log index of its news.
+    crowded: Mutex<Crowded<(u64, Vec<Side>)>>,
 }
 
 #[derive(Default)]
@@ -100,12 +113,18 @@ struct Subscriber {
     /// Each is a log entry, and the number of one of its events.
     queue: VecDeque<(Arc<Measured>, usize)>,
     wake: Arc<Notify>,
+    /// The log indexes of those that it was sent.
+    crowded: Crowded<u64>,
 }
 
 impl Fanout {
     pub fn new(position: Position) -> Self {
         let state = State { position, floor: position.index, ..State::default() };
-        Self { state: Mutex::new(state), position: watch::Sender::new(position) }
+        Self {
+            state: Mutex::new(state),
+            position: watch::Sender::new(position),
+            crowded: Mutex::default(),
+        }
     }
 
     /// Read under the lock, so that a follower woken by an event finds that event's position.
@@ -121,6 +140,7 @@ impl Fanout {
     pub fn restart_at(&self, position: Position) {
         let mut state = self.state.lock();
         state.subscribers.values().for_each(|subscriber| subscriber.wake.notify_one());
+        *self.crowded.lock() = Crowded::default();
         let next_id = state.next_id;
         *state = State { position, floor: position.index, next_id, ..State::default() };
         self.position.send_replace(position);
@@ -128,7 +148,8 @@ impl Fanout {
 
     pub fn publish(&self, applied: Arc<Applied>) {
         let event_bytes = applied.events.iter().map(|event| record_bytes(&event.news)).collect();
-        let applied = Arc::new(Measured { applied, event_bytes });
+        let abridged = self.abridge(&applied);
+        let applied = Arc::new(Measured { applied, event_bytes, abridged });
         let mut state = self.state.lock();
         state.position = applied.position;
         if !applied.events.is_empty() {
@@ -136,6 +157,21 @@ impl Fanout {
             state.distribute(&applied);
         }
         self.position.send_replace(applied.position);
+    }
+
+    fn abridge(&self, applied: &Applied) -> HashMap<usize, Abridged> {
+        let abridge = |(number, event): (usize, &Event)| {
+            let entry = crowded_entry(&event.news)?;
+            let mut bare = entry.clone();
+            let noted = (applied.position.index, std::mem::take(&mut bare.sides));
+            let (since, old) = self.crowded.lock().note(entry.id, noted)?;
+            let without_sides = News::File(Update::Present(Box::new(bare)));
+            Some((
+                number,
+                Abridged { since, without_sides, patch: SidePatch::between(&old, &entry.sides) },
+            ))
+        };
+        applied.events.iter().enumerate().filter_map(abridge).collect()
     }
 
     /// For news that belongs to no position, and that a follower can do without: a lock's release.
@@ -146,7 +182,7 @@ impl Fanout {
         let mut state = self.state.lock();
         let (position, event_bytes) = (state.position, vec![MIN_RECORD_BYTES; events.len()]);
         let applied = Arc::new(Applied { after: position, position, events });
-        let applied = Arc::new(Measured { applied, event_bytes });
+        let applied = Arc::new(Measured { applied, event_bytes, abridged: HashMap::new() });
         for subscriber in state.subscribers.values_mut() {
             if subscriber.queue.len() < MAX_QUEUED_BEFORE_HINT {
                 (0..applied.events.len()).for_each(|number| subscriber.offer(&applied, number));
@@ -167,8 +203,13 @@ impl Fanout {
         let id = SubscriberId(state.next_id);
         state.next_id += 1;
         let watched = HashSet::from_iter(folders);
-        let mut subscriber =
-            Subscriber { rights: rights()?, watched, queue: VecDeque::new(), wake };
+        let mut subscriber = Subscriber {
+            rights: rights()?,
+            watched,
+            queue: VecDeque::new(),
+            wake,
+            crowded: Crowded::default(),
+        };
         for topic in subscriber.topics() {
             state.watchers.entry(topic).or_default().insert(id);
         }
@@ -220,7 +261,7 @@ impl Fanout {
         goal: Position,
     ) -> Result<(FeedMessage, Position), Dropped> {
         let mut state = self.state.lock();
-        let queue = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.queue;
+        let Subscriber { queue, crowded, .. } = state.subscribers.get_mut(&id).ok_or(Dropped)?;
         let (mut taken, mut bytes, mut position) = (Vec::<(Arc<Measured>, usize)>::new(), 0, goal);
         while let Some((applied, number)) =
             queue.front().filter(|e| e.0.position.index <= goal.index)
@@ -235,16 +276,28 @@ impl Fanout {
             bytes += applied.event_bytes[*number];
             taken.extend(queue.pop_front());
         }
-        drop(state);
-
         if bytes > MAX_STEP_BYTES {
+            *crowded = Crowded::default();
             return Ok((FeedMessage::Reset { position, history_lost: false }, position));
         }
-        let steps = taken.chunk_by(|a, b| a.0.position == b.0.position).map(|events| Step {
-            position: events[0].0.position,
-            news: events.iter().map(|(applied, n)| applied.events[*n].news.clone()).collect(),
+        let mut patches = Vec::new();
+        let forms = taken.iter().enumerate().map(|(at, (applied, number))| {
+            let whole = &applied.events[*number].news;
+            let sent =
+                crowded_entry(whole).and_then(|it| crowded.note(it.id, applied.position.index));
+            let abridged =
+                sent.and_then(|sent| applied.abridged.get(number).filter(|it| it.since == sent));
+            patches.extend(abridged.map(|it| (at, it.patch.clone())));
+            (applied.position, abridged.map_or(whole, |it| &it.without_sides))
         });
-        Ok((FeedMessage::Changes { steps: steps.collect(), position }, position))
+        let forms = Vec::from_iter(forms);
+        drop(state);
+
+        let steps = forms.chunk_by(|a, b| a.0 == b.0).map(|forms| Step {
+            position: forms[0].0,
+            news: forms.iter().map(|(_, news)| News::clone(news)).collect(),
+        });
+        Ok((FeedMessage::Changes { steps: steps.collect(), position, patches }, position))
     }
 }
 
@@ -335,7 +388,8 @@ pub(super) fn record_bytes(record: &impl Serialize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use rushes_ledger::Update;
+    use rushes_format::MachineId;
+    use rushes_ledger::{Author, ConflictReason, Content, Entry, OpId, Time};
 
     use super::*;
 
@@ -405,6 +459,89 @@ mod tests {
         publish(&fanout, vec![Event { audience: Audience::User("ana".into()), news }]);
         publish(&fanout, vec![change_in(PROJECT)]);
         assert_eq!(indexes(&fanout, id, 2), [1]);
+    }
+
+    /// A side for each of these versions.
+    fn conflict(file: u16, versions: impl Iterator<Item = u64>) -> Event {
+        let author =
+            Author { user: "ana".into(), workstation: "soho-1".into(), machine: MachineId(1) };
+        let side = |version| Side {
+            op: OpId::NONE,
+            version,
+            content: Some(Content::Empty),
+            modified_ns: 0,
+            author: author.clone(),
+            committed: Time::ZERO,
+            reason: ConflictReason::OutdatedBase,
+            saved: Time::ZERO,
+        };
+        let mut id = [3; 16];
+        id[..2].copy_from_slice(&file.to_le_bytes());
+        let entry = Entry {
+            id: FileId(id),
+            parent: PROJECT,
+            name: rushes_ledger::Name::new("prefs.xml").unwrap(),
+            content: Content::Empty,
+            attributes: Default::default(),
+            version: 1,
+            made_by: OpId::NONE,
+            author: author.clone(),
+            committed: Time::ZERO,
+            sides: versions.map(side).collect(),
+            purpose: Default::default(),
+            saved: Time::ZERO,
+            changed: None,
+            recording: None,
+        };
+        let news = News::File(Update::Present(Box::new(entry)));
+        Event { audience: Audience::Project(PROJECT), news }
+    }
+
+    /// What the follower makes of its next message, and that message's size.
+    fn receive(
+        fanout: &Fanout,
+        id: SubscriberId,
+        known: &mut Crowded<Vec<Side>>,
+    ) -> (Vec<News>, usize) {
+        let sent = codec::encode(&fanout.take(id, fanout.position()).unwrap().0);
+        let Ok(FeedMessage::Changes { mut steps, patches, .. }) = codec::decode(&sent) else {
+            panic!()
+        };
+        known.complete(&mut steps, patches).unwrap();
+        (steps.into_iter().flat_map(|it| it.news).collect(), sent.len())
+    }
+
+    #[test]
+    fn y39_news_of_a_conflict_does_not_grow_with_its_sides() {
+        let fanout = Fanout::new(at(0));
+        let ((id, _), mut known) = (follow(&fanout, 0), Crowded::default());
+        for newest in 1..200 {
+            let event = conflict(0, (0..=newest).filter(|it| *it != newest / 2));
+            publish(&fanout, vec![event.clone()]);
+            let (news, bytes) = receive(&fanout, id, &mut known);
+            assert_eq!(news, [event.news]);
+            assert!(bytes < 2000, "{bytes} bytes with {newest} sides");
+        }
+    }
+
+    #[test]
+    fn y39_sides_arrive_whole_whatever_a_follower_has_missed_or_forgotten() {
+        let fanout = Fanout::new(at(0));
+        let ((id, _), mut known) = (follow(&fanout, 0), Crowded::default());
+        for round in 0..40 {
+            let is_watched = round % 7 != 3;
+            match is_watched {
+                true => drop(fanout.watch(id, PROJECT)),
+                false => fanout.unwatch(id, PROJECT),
+            }
+            let files = if round % 5 == 4 { 300 } else { 3 };
+            let events =
+                (0..files).map(|file| conflict(file, round..round + (round + u64::from(file)) % 9));
+            let events = Vec::from_iter(events);
+            events.chunks(2).for_each(|it| publish(&fanout, it.to_vec()));
+            let due = Vec::from_iter(events.into_iter().filter(|_| is_watched).map(|it| it.news));
+            assert_eq!(receive(&fanout, id, &mut known).0, due, "round {round}");
+        }
     }
 
     #[test]

@@ -34,7 +34,11 @@ impl<T: TablesMut> Step<'_, T> {
             self.touched.entry(new.entry.id).or_default();
         *has_left_a_place |=
             old.is_some_and(|it| !new.is_live() || it.entry.place() != new.entry.place());
-        for changed in [sum, turns.entry(self.head.totals.operations).or_default()] {
+        // Turns are for telling what programs see, and a crowded conflict's entry is large.
+        let is_seen =
+            !(new.is_live() && old.is_some_and(|it| it.entry.is_same_but_for_sides(&new.entry)));
+        let turn = is_seen.then(|| turns.entry(self.head.totals.operations).or_default());
+        for changed in turn.into_iter().chain([sum]) {
             changed.former.extend(left);
             changed.entry = new.is_live().then(|| new.entry.clone());
         }

@@ -107,6 +107,19 @@ impl Entry {
         !self.sides.is_empty()
     }
 
+    pub(crate) fn is_same_but_for_sides(&self, other: &Self) -> bool {
+        let bare = |it: &Self| Self {
+            name: it.name.clone(),
+            content: it.content.clone(),
+            attributes: it.attributes.clone(),
+            author: it.author.clone(),
+            recording: it.recording.clone(),
+            sides: Vec::new(),
+            ..*it
+        };
+        self.is_conflicted() && other.is_conflicted() && bare(self) == bare(other)
+    }
+
     /// For [`crate::Keep::Both`]: each side that has content, as a new file named for its author.
     pub fn sides_as_files(&self, mut new_id: impl FnMut() -> FileId) -> Vec<KeptSide> {
         let keep = |side: &Side| KeptSide {
