@@ -8,6 +8,6 @@
 | Z81 | A drop folder's next delivery lacked the files whose names had gone on both sides, with exit 0 | Their rows stayed for ever | They are forgotten |
 | Z82 | A move left the drive's edit behind | A deleted file's row hid the live one with the same inode number | Every row of that number is tried |
 | Z84 | A refused database lost its log to an empty one | A journal was known only by the source's header | The drive's counts too |
-| Z83 | A `chmod` or rename at the source conflicts with the drive's edit of a file that the first import found there | Such a row has no hash, and the drive no longer shows those bytes | **Open, and not tried.** Compare with the adopted version, which history has |
+| Z83 | A `chmod` or rename at the source conflicts with the drive's edit of a file that the first import found there | Such a row has no hash, and the drive no longer shows those bytes | It is compared with the adopted version, which history has. Hashing every adopted file would make a first import over a seeded tree read all of it |
 
-**Tests.** `import::catching_up::z80_*` and `z81_*`. Z82 needs a file system that reuses an inode on demand, and has only the tester's script.
+**Tests.** `import::catching_up::z80_*`, `z81_*` and `z83_*`. Z82 needs a file system that reuses an inode on demand, and has only the tester's script.

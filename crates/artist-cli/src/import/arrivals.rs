@@ -32,11 +32,11 @@ type Named = (FileImport, Brought);
 
 impl Importer {
     /// One batch is copied while the one before it is sent and verified.
-    pub(super) fn bring_tree(&self) -> Result<()> {
+    pub(super) fn bring_tree(&self, survey: &Survey) -> Result<()> {
         let (batches, copied) = mpsc::sync_channel(0);
         let top = Level::of(&self.source.metadata()?, self.case_in("".as_ref()));
         let named = thread::scope(|scope| {
-            scope.spawn(move || self.copy_tree(top, &batches));
+            scope.spawn(move || self.copy_tree(survey, top, &batches));
             copied.into_iter().try_fold(Vec::new(), |named, batch| {
                 self.confirm(named)?;
                 self.name(batch?)
@@ -49,7 +49,12 @@ impl Importer {
         self.confirm(named)
     }
 
-    fn copy_tree(&self, top: Level, batches: &mpsc::SyncSender<Result<Vec<Copied>>>) {
+    fn copy_tree(
+        &self,
+        survey: &Survey,
+        top: Level,
+        batches: &mpsc::SyncSender<Result<Vec<Copied>>>,
+    ) {
         let mut entries = WalkDir::new(&self.source).min_depth(1).sort_by_file_name().into_iter();
         let (mut batch, mut batch_bytes, mut levels) = (Vec::new(), 0, vec![top]);
         loop {
@@ -68,7 +73,7 @@ impl Importer {
                     self.or_problem::<()>(&path, Err(error.into()));
                 }
                 Some(Ok(entry)) => {
-                    match self.or_problem(entry.path(), self.visit(&entry, &mut levels)) {
+                    match self.or_problem(entry.path(), self.visit(survey, &entry, &mut levels)) {
                         Some(Some(file)) => {
                             batch_bytes += file.len();
                             batch.push(file);

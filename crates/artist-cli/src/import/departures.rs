@@ -88,7 +88,14 @@ impl Importer {
         let [folders, files] =
             [folders, files].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
         if self.options.keep_deleted {
-            folders.iter().chain(&files).for_each(|path| drop(self.memory().forget(path)));
+            let is_harmless = |path: &&PathBuf| {
+                let harm = self
+                    .require_harmless_if_kept(path)
+                    .or_else(|it| self.in_drive(path).map_or(Ok(()), |_| Err(it)));
+                self.or_problem(&self.source.join(path), harm).is_some()
+            };
+            let harmless = folders.iter().chain(files.iter().filter(is_harmless));
+            harmless.for_each(|path| drop(self.memory().forget(path)));
         } else if self.options.confirm_deletions {
             self.trash_all(&files, &folders)?;
         } else {

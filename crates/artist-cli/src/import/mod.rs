@@ -174,8 +174,7 @@ impl Importer {
         self.withdraw_markers(&survey)?;
         self.follow_deletions(&survey)?;
         show("importing", survey.total_bytes());
-        drop(survey);
-        self.bring_tree()?;
+        self.bring_tree(&survey)?;
         self.remove_copies(|_| true);
         self.remember_folder("".as_ref(), &self.source.metadata()?)?;
         self.memory().save()?;
@@ -239,13 +238,18 @@ impl Importer {
         Ok(brought.is_some() && brought == self.id_at(place)?)
     }
 
-    /// Release 1 remembered no ids. A file is known by its version, and a folder by such a file.
+    /// Release 1 remembered no ids. A file is known by its history, and a folder by such a file.
     fn learn_ids(&self) -> Result<()> {
         let unknown = self.memory().paths_where(|it| it.file.is_none() && !it.stamp.is_folder());
         for (path, drive) in unknown.iter().zip(self.holdings(&unknown)?) {
+            let version = self.memory().brought(path).map(|it| it.version);
+            let Some((drive, version)) = drive.zip(version) else { continue };
+            if drive.version != version
+                && !self.session.call::<bool>(Command::HasHad(drive.file, version))?
+            {
+                continue;
+            }
             let mut memory = self.memory();
-            let version = memory.brought(path).map(|it| it.version);
-            let Some(drive) = drive.filter(|it| Some(it.version) == version) else { continue };
             memory.set_id(path, Some(drive.file));
             for folder in path.ancestors().skip(1) {
                 if memory.brought(folder).is_some_and(|it| it.file.is_none()) {

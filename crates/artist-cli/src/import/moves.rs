@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use rushes_ledger::Name;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -98,6 +98,7 @@ impl Importer {
         if !self.is_brought_at(from, from)? {
             return Ok(false);
         }
+        ensure!(!self.would_mismatch(to), "it would damage a database");
         self.make_way_for(to)?;
         let flags =
             if self.is_respelt(from, to) { RenameFlags::empty() } else { RenameFlags::NOREPLACE };

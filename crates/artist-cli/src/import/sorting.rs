@@ -8,12 +8,15 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rushes_ledger::{Case, Name, NameKey, OpId};
+use rushes_workstation::control::Command;
 use walkdir::DirEntry;
 
 use super::attributes::Attributes;
 use super::file::{FileImport, Way};
 use super::memory::{Brought, Identity, Stamp};
 use super::summary::NOT_SHARED;
+use super::survey::Survey;
+use super::wholes::is_journal_of_same_database;
 use super::{Importer, folder, id_of, privacy};
 
 /// A folder on the way to the present name.
@@ -44,6 +47,7 @@ impl Importer {
     /// Makes a folder at once. Returns a file that has still to be copied.
     pub(super) fn visit(
         &self,
+        survey: &Survey,
         entry: &DirEntry,
         levels: &mut Vec<Level>,
     ) -> Result<Option<FileImport>> {
@@ -93,7 +97,8 @@ impl Importer {
             self.bar.inc(len);
             return Ok(None);
         };
-        self.require_whole_database(&file)?;
+        self.require_whole_database(&file, level.is_new)?;
+        self.require_surveyed(survey, &file)?;
         if level.is_gone {
             self.make_way_for(path)?;
         }
@@ -122,7 +127,9 @@ impl Importer {
         );
         let is_there = there.is_some() && file.is_there();
         ensure!(
-            overwrite || is_there || file.is_journal_of_same_database() != Some(false),
+            overwrite
+                || is_there
+                || is_journal_of_same_database(&file.source, &file.destination) != Some(false),
             "it is the journal of a database that differs in the drive, and would damage that"
         );
         let memory = self.memory();
@@ -173,12 +180,15 @@ impl Importer {
         if stamp == known.stamp && !known.was_fresh {
             return Ok(true);
         }
-        match known.hash {
-            Some(hash) => Ok(file.hash_source().context("it cannot be read")? == hash),
+        let hash = match (known.hash, known.file) {
             // It was in the drive already, so only the drive has those bytes.
-            None => Ok(self.holding(&file.path)?.is_some_and(|it| known.is_held_by(&it))
-                && file.has_drives_bytes()?),
-        }
+            (None, _) if self.holding(&file.path)?.is_some_and(|it| known.is_held_by(&it)) => {
+                return file.has_drives_bytes();
+            }
+            (None, Some(id)) => self.session.call(Command::HashOf(id, known.version))?,
+            (hash, _) => hash,
+        };
+        hash.map_or(Ok(false), |it| Ok(file.hash_source().context("it cannot be read")? == it))
     }
 
     /// The source's bytes are those that were brought, so at most its attributes are news.

@@ -92,6 +92,30 @@ impl Importer {
         Ok(())
     }
 
+    /// A file that vouches for others comes only as it was before any of them was listed.
+    pub(super) fn require_surveyed(&self, survey: &Survey, file: &FileImport) -> Result<()> {
+        let is_repository = |it: &Path| it.join("HEAD").is_file() && it.join("objects").is_dir();
+        let mut above =
+            file.source.ancestors().skip(1).take_while(|it| it.starts_with(&self.source));
+        ensure!(
+            survey.found.get(&file.path) == Some(&Stamp::of(&file.found))
+                || !(self.marked_by(&file.source).is_some()
+                    || journals_of(&file.source).iter().any(|it| is_journal(it))
+                    || above.any(
+                        |it| !file.source.starts_with(it.join("objects")) && is_repository(it)
+                    )),
+            "it has changed since the import began, so what it stands for may be missing; import again"
+        );
+        Ok(())
+    }
+
+    /// Whether the drive's file that is to become `to` would then stand beside another's journal or database.
+    pub(super) fn would_mismatch(&self, to: &Path) -> bool {
+        let (source, destination) = (self.source.join(to), self.session.path.join(to));
+        has_stray_journal(&source, &destination)
+            || is_journal_of_same_database(&source, &destination) == Some(false)
+    }
+
     /// For a file that has gone from the source and is still in the drive.
     pub(super) fn require_harmless_if_kept(&self, path: &Path) -> Result<()> {
         let mut repositories = path.ancestors().filter(|it| it.ends_with("refs")).map(Path::parent);
@@ -108,12 +132,13 @@ impl Importer {
 
     /// A database and its journal cannot be changed in one step, so they only come together, and new.
     /// Call it for a file that is about to be copied.
-    pub(super) fn require_whole_database(&self, file: &FileImport) -> Result<()> {
-        let journals = |database: &Path| {
-            JOURNAL_SUFFIXES.map(|it| path_of(&[database.as_os_str().as_bytes(), it].concat()))
-        };
+    pub(super) fn require_whole_database(
+        &self,
+        file: &FileImport,
+        is_folder_new: bool,
+    ) -> Result<()> {
         let overwrite = self.options.overwrite;
-        let is_sound = match file.is_journal_of_same_database() {
+        let is_sound = match is_journal_of_same_database(&file.source, &file.destination) {
             Some(is_alike) => is_alike && !self.memory().is_complete(),
             None => database_of(&file.destination).is_none() || !is_journal(&file.destination),
         };
@@ -122,8 +147,13 @@ impl Importer {
             "it is the journal of a database that is in the drive already, and would damage that; \
              close the database there"
         );
-        let pairs = journals(&file.source).into_iter().zip(journals(&file.destination));
-        for (own, drives) in pairs.filter(|_| !file.way.is_new()) {
+        let is_new = file.way.is_new();
+        if is_new && (is_folder_new || !has_stray_journal(&file.source, &file.destination)) {
+            return Ok(());
+        }
+        for (own, drives) in
+            journals_of(&file.source).into_iter().zip(journals_of(&file.destination))
+        {
             ensure!(
                 overwrite || !is_journal(&own),
                 "it is a database that is open there; close it"
@@ -138,13 +168,23 @@ impl Importer {
     }
 }
 
-impl FileImport {
-    /// `None` unless it is one of SQLite's, and the drive has a file under its database's name.
-    pub fn is_journal_of_same_database(&self) -> Option<bool> {
-        let own = database_of(&self.source).filter(|_| is_journal(&self.source))?;
-        let there = fs::metadata(database_of(&self.destination)?).ok()?;
-        Some(fs::metadata(own).is_ok_and(|it| looks_the_same(&it, &there)))
-    }
+/// `None` unless it is one of SQLite's, and the drive has a file under its database's name.
+pub fn is_journal_of_same_database(source: &Path, destination: &Path) -> Option<bool> {
+    let own = database_of(source).filter(|_| is_journal(source))?;
+    let there = fs::metadata(database_of(destination)?).ok()?;
+    Some(fs::metadata(own).is_ok_and(|it| looks_the_same(&it, &there)))
+}
+
+/// Whether the drive has a journal for that name which is not the source's.
+fn has_stray_journal(source: &Path, destination: &Path) -> bool {
+    let is_same =
+        |a: &Path, b: &Path| Some(looks_the_same(&a.metadata().ok()?, &b.metadata().ok()?));
+    let mut pairs = journals_of(source).into_iter().zip(journals_of(destination));
+    pairs.any(|(own, drives)| is_journal(&drives) && is_same(&own, &drives) != Some(true))
+}
+
+fn journals_of(database: &Path) -> [PathBuf; JOURNAL_SUFFIXES.len()] {
+    JOURNAL_SUFFIXES.map(|it| path_of(&[database.as_os_str().as_bytes(), it].concat()))
 }
 
 fn path_of(bytes: &[u8]) -> PathBuf {

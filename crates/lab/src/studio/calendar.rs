@@ -15,15 +15,18 @@ pub struct Calendar {
 }
 
 impl Calendar {
+    pub fn library() -> Result<std::path::PathBuf> {
+        let folders = fs::read_dir("/usr/lib")?.flatten();
+        let mut libraries = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
+        libraries.find(|it| it.exists()).context("libfaketime is not installed")
+    }
+
     /// Has the hubs of `spec` go by a new calendar, for as long as that lasts.
     pub fn for_hubs_of(spec: &mut Spec) -> Result<Self> {
         let calendar = Self { folder: tempfile::tempdir()?, days: Mutex::new(0) };
-        let folders = fs::read_dir("/usr/lib")?.flatten();
-        let mut libraries = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1"));
-        let library = libraries.find(|it| it.exists()).context("libfaketime is not installed")?;
         let here = calendar.folder.path();
         let binary = spec.binary.replace(here.join("rushes"));
-        std::os::unix::fs::symlink(library, here.join("faketime.so"))?;
+        std::os::unix::fs::symlink(Self::library()?, here.join("faketime.so"))?;
         let binary = binary.map_or_else(std::env::current_exe, fs::canonicalize)?;
         std::os::unix::fs::symlink(binary, here.join("real"))?;
         let script = r#"#!/bin/bash

@@ -7,13 +7,19 @@ use std::os::unix::ffi::OsStrExt;
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::{Caller, Content, Order, Replacing, Stat};
-use rushes_ledger::{Change, DrivePath, FileId, Name, OpId, Place, Seen, Verdict};
+use rushes_format::FileRef;
+use rushes_ledger::{
+    self as ledger, Change, DrivePath, FileId, Name, OpId, Place, Query, Seen, Verdict,
+};
 
+use super::history::or_none_yet;
 use super::{Context, drive_path};
+use crate::ask;
 use crate::control::{Holding, Naming};
 
 /// Each waits for a commit.
 const CHANGES_AT_ONCE: usize = 256;
+const HASHED_AT_ONCE_BYTES: usize = 8 << 20;
 
 pub(super) async fn order(
     context: &Context<'_>,
@@ -55,6 +61,41 @@ fn holding((stat, file): (Stat, FileId)) -> Option<Holding> {
     Some(Holding { file, version: saved.version, content, is_conflicted: stat.conflicted })
 }
 
+pub(super) async fn item(
+    context: &Context<'_>,
+    file: FileId,
+    version: OpId,
+) -> Result<Option<ledger::Version>> {
+    let history = ask::pages(context.parts, |from| Query::History { file, from }).await;
+    Ok(or_none_yet(history)?.into_iter().find(|it: &ledger::Version| it.op == version))
+}
+
+pub(super) async fn hash_of(
+    context: &Context<'_>,
+    file: FileId,
+    version: OpId,
+) -> Result<Option<[u8; 32]>> {
+    let item = item(context, file, version).await?.filter(|it| it.expired.is_none());
+    Ok(match item.and_then(|it| it.content) {
+        None | Some(ledger::Content::Folder) => None,
+        Some(ledger::Content::Empty) => Some(blake3::hash(&[]).into()),
+        Some(ledger::Content::Symlink(target)) => Some(blake3::hash(&target).into()),
+        Some(ledger::Content::Blocks(file)) => Some(hash_blocks(context, file).await?.into()),
+    })
+}
+
+async fn hash_blocks(context: &Context<'_>, file: FileRef) -> Result<blake3::Hash> {
+    let (reader, mut hasher) =
+        (context.parts.readers.open(file, None).await?, blake3::Hasher::new());
+    for offset in (0..file.size).step_by(HASHED_AT_ONCE_BYTES) {
+        let len = (file.size - offset).min(HASHED_AT_ONCE_BYTES as u64);
+        for bytes in reader.read(offset, len as usize).await? {
+            hasher.update(&bytes);
+        }
+    }
+    Ok(hasher.finalize())
+}
+
 pub(super) async fn delete(
     context: &Context<'_>,
     versions: Vec<(OsString, OpId)>,
@@ -89,11 +130,7 @@ async fn name_one(context: &Context<'_>, uid: u32, naming: Naming) -> Result<()>
         Some((version, Content::Blocks(file))) if file.size <= Naming::MAX_BYTES => (version, file),
         _ => bail!("it is not small and committed"),
     };
-    let mut hasher = blake3::Hasher::new();
-    for bytes in parts.readers.open(file, None).await?.read(0, file.size as usize).await? {
-        hasher.update(&bytes);
-    }
-    ensure!(hasher.finalize() == naming.hash, "it read back differently");
+    ensure!(hash_blocks(context, file).await? == naming.hash, "it read back differently");
 
     let name = Name::new(naming.name.as_bytes())?;
     path.0.pop();

@@ -87,6 +87,12 @@ pub(crate) async fn run(
         Command::Delete(versions) => Ok(done(importing::delete(context, versions).await)),
         Command::Name { uid, copies } => Ok(done(importing::name(context, uid, copies).await)),
         Command::Holdings(paths) => importing::holdings(context, &paths).await.map(done),
+        Command::HashOf(file, version) => {
+            importing::hash_of(context, file, version).await.map(done)
+        }
+        Command::HasHad(file, version) => {
+            Ok(done(importing::item(context, file, version).await?.is_some()))
+        }
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),
         Command::Restore(point) => restore::restore(context, point).await.map(done),

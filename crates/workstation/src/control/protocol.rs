@@ -81,6 +81,10 @@ pub enum Command {
     },
     /// `Vec<Option<Holding>>`, for each path below this one.
     Holdings(Vec<OsString>),
+    /// `Option<[u8; 32]>`: that of this version's bytes, or its link's target, if history still has it.
+    HashOf(FileId, OpId),
+    /// `bool`: whether the file has had that version.
+    HasHad(FileId, OpId),
     /// `Resolved`.
     Resolve(Choice),
     /// `Vec<Version>`.

@@ -2,6 +2,9 @@
 
 use std::io::Write;
 
+use redb::{ReadableTable, TableDefinition};
+use rushes_lab::studio::calendar::Calendar;
+
 use super::*;
 
 fn problems(studio: &Studio, summary: &Value) -> String {
@@ -209,4 +212,103 @@ fn z81_a_name_that_had_gone_on_both_sides_is_new_when_it_comes_again() {
     assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
     b.sync();
     assert_eq!(names_in(b.path("p/in")), ["DONE", "look"]);
+}
+
+#[test]
+fn z83_a_file_that_the_drive_had_already_is_compared_with_that_version() {
+    let (studio, a, b) = Studio::pair();
+    make(&studio.scratch(), "echo 1 | tee opened moved forged");
+    a.shell(&format!("cp -a {} p", studio.scratch().display()));
+    a.sync();
+    // A file that has only just changed is hashed at once.
+    let mut import = rushes(&["import"]);
+    import.env("LD_PRELOAD", Calendar::library().unwrap()).env("FAKETIME", "+1h");
+    import.env("NO_FAKE_STAT", "1").env("DONT_FAKE_MONOTONIC", "1");
+    succeed(import.arg(studio.scratch()).arg(a.path("p")));
+    b.sync();
+    b.shell("for it in p/*; do cat $it; echo 2 >> $it; done");
+    b.sync();
+
+    let forge = "cp -p forged ../was; echo 3 1<> forged; touch -r ../was forged";
+    make(&studio.scratch(), &format!("chmod g+w opened; mv moved renamed; {forge}"));
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "forged");
+    b.sync();
+    assert!(!b.path("p/moved").exists());
+    for name in ["p/opened", "p/renamed"] {
+        assert_eq!(story(&b, name), ["1\n", "1\n2\n"]);
+    }
+    assert_eq!(story(&b, "p/forged"), ["1\n", "1\n2\n", "side:3\n"]);
+}
+
+#[test]
+fn z141_a_new_database_does_not_come_beside_the_journal_of_an_old_one() {
+    let (studio, a, b) = imported(
+        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'pragma journal_mode = wal' 'create table t(n)'
+         sqlite3 other 'create table other(n)'; rm -f db-shm",
+    );
+    make(&studio.scratch(), "sqlite3 db 'insert into t values(1)'; mv db old");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+    for step in ["sqlite3 db 'create table new(n)'", "mv db ..; mv other db"] {
+        make(&studio.scratch(), step);
+        assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "db");
+        assert!(!a.path("p/db").exists());
+    }
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
+    b.sync();
+    assert_eq!(b.shell("sqlite3 p/db .tables"), "other\n");
+}
+
+#[test]
+fn z140_a_branch_or_a_marker_that_changes_during_an_import_waits_for_the_next() {
+    let (studio, a, b) =
+        imported("git init -q --template= --bare -b main tools.git; echo 1 > first");
+    make(&studio.scratch(), "mv first moved");
+    studio.stop(&["store-1"]).unwrap();
+    let summary = std::thread::scope(|scope| {
+        let import = scope.spawn(|| catch_up(&studio, &a, &[]));
+        // It has surveyed the source, and now waits for the store.
+        wait_until("the move is made", || a.path("p/moved").exists());
+        make(
+            &studio.scratch(),
+            "git init -q -b main ../work; echo 2 > late; : > DONE
+             git -c user.name=ann -c user.email=ann@example.com -C ../work commit -q --allow-empty -m 1
+             git -C ../work push -q $PWD/tools.git main",
+        );
+        studio.start(&["store-1"]).unwrap();
+        import.join().unwrap()
+    });
+    assert_eq!(problems(&studio, &summary), "DONE tools.git/refs/heads/main");
+    assert!(a.path("p/late").exists());
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+
+    make(&studio.scratch(), "git -C tools.git pack-refs --all");
+    let kept = catch_up(&studio, &a, &["--keep-deleted"]);
+    assert_eq!(problems(&studio, &kept), "tools.git/refs/heads/main");
+    b.sync();
+    assert_eq!(b.shell("git -C p/tools.git log --format=%s main"), "1\n");
+}
+
+#[test]
+fn z142_a_move_takes_along_an_edit_from_before_imports_remembered_ids() {
+    let (studio, a, b) = imported("mkdir shot; echo 1 | tee cut shot/comp");
+    let imports = studio.node("soho-1").unwrap().data.join("imports");
+    let memory = succeed(Command::new("find").arg(imports).args(["-mindepth", "2"]));
+    let change = redb::Database::open(memory.trim()).unwrap().begin_write().unwrap();
+    let mut rows = change.open_table(TableDefinition::<&[u8], &[u8]>::new("rows 1")).unwrap();
+    for path in ["cut", "shot", "shot/comp"].map(str::as_bytes) {
+        // Release 1 wrote no such field, and one of another name is ignored.
+        let mut row = rows.get(path).unwrap().unwrap().value().to_vec();
+        let field = row.windows(5).rposition(|it| it == b"\xa4file").unwrap();
+        row[field + 1] = b'_';
+        rows.insert(path, &row[..]).unwrap();
+    }
+    drop(rows);
+    change.commit().unwrap();
+
+    b.shell("for it in p/cut p/shot/comp; do cat $it; echo 2 >> $it; done");
+    b.sync();
+    make(&studio.scratch(), "mv cut final; mv shot done");
+    assert_eq!(catch_up(&studio, &a, &[])["moved"], 2);
+    b.sync();
+    assert_eq!(b.shell("cd p; ls; cat final done/comp"), "done\nfinal\n1\n2\n1\n2\n");
 }
