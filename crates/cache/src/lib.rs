@@ -14,6 +14,7 @@ pub mod inspection;
 mod inventory;
 mod label;
 mod pins;
+mod power_cuts;
 mod space;
 mod stocktaking;
 mod table;
@@ -40,6 +41,7 @@ pub use inventory::{Class, Held, Standing, Usage, footprint};
 use label::{Home, Label};
 pub use pins::PinOwner;
 use pins::{PinLists, Tally};
+use power_cuts::PowerCuts;
 
 /// How long opening waits for the listing.
 const LISTING_PATIENCE: Duration = Duration::from_millis(500);
@@ -99,6 +101,7 @@ struct Shared {
     mislaid: Mutex<BTreeMap<BlockId, Label>>,
     stocktaking: Mutex<stocktaking::Stocktaking>,
     open_slabs: at_once::OpenSlabs,
+    power_cuts: PowerCuts,
     watcher: OnceLock<Watcher>,
     _locks: Vec<File>,
 }
@@ -133,6 +136,11 @@ impl Cache {
             mislaid: Mutex::default(),
             stocktaking: Mutex::default(),
             open_slabs: Default::default(),
+            power_cuts: if locks.is_empty() {
+                PowerCuts::default()
+            } else {
+                PowerCuts::watch(path)
+            },
             watcher: OnceLock::new(),
             _locks: locks,
         }));
@@ -195,8 +203,22 @@ impl Cache {
         self.inventory().label(id).map(|label| label.standing)
     }
 
-    /// As [`Self::standing`], once the copy is seen to be there at its full length.
+    /// As [`Self::standing`], once the copy is seen to be there, and untorn by any power cut.
     pub fn confirm(&self, id: BlockId) -> Option<Standing> {
+        if self.0.power_cuts.may_be_torn(id, self.label(id)?) {
+            self.read(id, Unchecked::check)?;
+            self.0.power_cuts.handle_sound(id);
+        }
+        self.find(id)
+    }
+
+    /// For a clean stop. The next start then doubts no copy.
+    pub fn close(&self) {
+        self.0.power_cuts.handle_stop();
+    }
+
+    /// Reads nothing of a copy that is there at its full length.
+    fn find(&self, id: BlockId) -> Option<Standing> {
         let label = self.label(id)?;
         if !self.0.folder.has(id, label) {
             self.peek(id)?;

@@ -32,7 +32,7 @@ impl Cache {
             Some(from) => self.held_in(from..=LAST, COPIES_PER_CALL + 1),
             None => (0..SAMPLES_PER_CALL).filter_map(sample).collect(),
         };
-        copies.iter().take(COPIES_PER_CALL).for_each(|(id, _)| _ = self.confirm(*id));
+        copies.iter().take(COPIES_PER_CALL).for_each(|(id, _)| _ = self.find(*id));
         let mut state = self.0.stocktaking.lock();
         state.next = copies.get(COPIES_PER_CALL).map(|(id, _)| *id);
         state.is_due || state.next.is_some()

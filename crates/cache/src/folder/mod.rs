@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! disk                                  this cache's id
+//! in-use                                see `power_cuts`
 //! blocks/v2/N.slab, N.index             ordinary copies
 //! blocks/X/ID.LENGTH.STANDING.DAY       one copy; X is the id's first hex digit
 //! pins/OWNER                            a list of block ids
@@ -340,7 +341,7 @@ fn read_at(mut file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
 }
 
 /// The file appears whole or not at all, unless the power fails and it is not `synced`.
-fn write_file(path: &Path, bytes: &[u8], synced: bool) -> io::Result<()> {
+pub(crate) fn write_file(path: &Path, bytes: &[u8], synced: bool) -> io::Result<()> {
     let unfinished = path.with_added_extension(UNFINISHED);
     let write = || {
         let mut file = File::create(&unfinished)?;

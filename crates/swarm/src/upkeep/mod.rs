@@ -53,6 +53,7 @@ use crate::lane::Lane;
 use pace::Pace;
 use placement::{Announcer, Census, Directory, Locator};
 
+const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
 /// A clean shutdown waits this long for unarchived blocks, and last copies, to reach other machines.
 const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
 
@@ -193,6 +194,7 @@ impl Swarm {
             );
         }
         self.0.office.leave().await;
+        let _ = timeout(CLOSING_PATIENCE, self.on_disk(rushes_cache::Cache::close)).await;
         self.stop();
         left.len()
     }
