@@ -39,3 +39,20 @@ An independent tester tried it within minutes, and found three faults.
 | Z66 | The store forgot its segment after `cp -r`, or a clean stop | It compared times, and saved only on a timer | It compares the last 1,024 segments that it wrote, and saves as it stops |
 
 Their tests are `true_end::z6*`.
+
+## When the store is lost too
+
+| Option | Verdict |
+|---|---|
+| Ask the workstations before serving | One that knows may be away for months, and a restore must work with only the bucket and the key. One that returns already reports the loss, and sends its saves again |
+| Require `--accept-loss` without the last store | It would be required of most restores, so it would mean nothing |
+| **Note the end's number in the bucket, apart from the log** | Chosen |
+
+**Fix.** Within two seconds of a segment, its store writes that number to `v1/log-end`. A restore or an override that falls short of it needs `--accept-loss`, and then goes on from a higher number, so that the next one does not.
+Only those two read it, so no running hub can be fenced by an old number. Every restore also prints the time of the last change that it has.
+
+**Test.** `true_end::k5_so_it_does_*`.
+
+**Cost.** At most one small write every two seconds from a store, and one read in each survey of the log.
+
+**Left.** The last two seconds before a store is lost, and a loss that takes that object too. Those look like an older copy of the bucket, which only workstations can tell.

@@ -14,3 +14,4 @@
 **Test.** `salvage::views::u18_*`, which was the known bug.
 
 **Left.** Nobody is told until one workstation returns that had seen the lost part. Until then, an older bucket cannot be told from a whole one.
+A restore now prints the time of the last change that it has, so that its administrator can tell.

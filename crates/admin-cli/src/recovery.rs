@@ -204,9 +204,13 @@ impl Restore {
             plan = plan.go_back_to(backup, true).await?;
         }
         let (restored, folder) = (describe_plan(&plan), founding.path().to_owned());
+        let last_change = plan.time();
         let confined = plan.confined_users().join(", ");
         newcomer.take_over(plan, founding, (listen, address.clone())).await?;
         say!("Restored {restored} into {}.", folder.display())?;
+        say!(
+            "Its last change was at {last_change}. Whatever was done later is lost from the hub."
+        )?;
         if !confined.is_empty() {
             say!("Later withdrawals leave these users with less than in that backup: {confined}.")?;
         }

@@ -175,6 +175,9 @@ pub enum Logged {
 pub struct LogSurvey {
     /// The highest number in the bucket, or 0.
     pub last: u64,
+    /// The log has reached this number at least, as a store has noted beside it.
+    #[serde(default)]
+    pub reached: u64,
     /// Whether only one of two appends at the same moment can work. `None` if the bucket takes no writes.
     pub keeps_conditions: Option<bool>,
 }

@@ -136,6 +136,10 @@ impl History {
                 }
             }
         }
+        let reached = self.log.reached;
+        if reached > last.max(state.view().bookmark().segment) {
+            return Ok(Err(anyhow!("the log ends at segment {last}, and had reached {reached}")));
+        }
         Ok(self.check_against_backups(state))
     }
 

@@ -111,7 +111,16 @@ fn require_no_upgrade(newest: &Manifest) -> Result<()> {
              it with {}. If it had already moved to release {own}, remove the package rushes-{release} first",
             program.display()
         ),
-        None => Ok(()),
+        // Every release must open what earlier ones stored, and this machine has no other.
+        None => {
+            if let Some(release) = earlier {
+                tracing::warn!(
+                    "the studio ran release {release} at its last backup, so a restore moves it to \
+                     release {own} for good. To stay, interrupt this and install rushes-{release}"
+                );
+            }
+            Ok(())
+        }
     }
 }
 
@@ -274,7 +283,8 @@ impl Plan {
             let mut needs_backup =
                 reached != history.log.last || reached == 0 || self.loss.is_some();
             let backed_up = history.backups.iter().filter_map(|it| it.segment).max().unwrap_or(0);
-            self.rebuilt.record(reached.max(history.log.last).max(backed_up), |segment| {
+            let end = history.log.last.max(history.log.reached);
+            self.rebuilt.record(reached.max(end).max(backed_up), |segment| {
                 let sealed = history.shelf.segments.seal(segment)?;
                 match wait_for(history.shelf.access.append_segment(segment.number, sealed))? {
                     Logged::Written => {}

@@ -6,6 +6,8 @@
 //! v1/log/CHAPTER/NUMBER.lost   a vanished one, put back after a hole: it shows the log's end, and
 //!                              nothing follows on from it, so the hub backs up past the hole
 //! v1/log/CHAPTER.gone          empty: the chapter has been deleted, or is about to be
+//! v1/log-end                   a recent segment's number, which tells a log that has lost its end
+//!                              from a shorter one, even if the store that wrote it is gone
 //! ```
 //!
 //! A mark stays for ever. Without it, a hub that is far behind would find its next number free.
@@ -22,6 +24,7 @@ use super::{Ailing, Bucket};
 use crate::protocol::{Fullness, LogSurvey, Logged};
 
 pub const LOG_PATH: &str = "v1/log";
+const END_PATH: &str = "v1/log-end";
 const LOST: &str = ".lost";
 const SEGMENTS_PER_CHAPTER: u64 = 10_000;
 /// A chapter outlives its mark by this long, which is longer than NFS believes a name to be absent.
@@ -96,6 +99,9 @@ impl Bucket {
     }
 
     pub async fn survey_log(&self) -> Result<LogSurvey> {
+        // First, as the log may be growing.
+        let end = self.read_or_pass_over(&END_PATH.into()).await?.unwrap_or_default();
+        let reached = str::from_utf8(&end).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
         let mut last = self.restore_end().await?;
         // A restore's drill may have only the right to read.
         let keeps_conditions = self.objects.keeps_conditions().await.ok();
@@ -104,21 +110,25 @@ impl Bucket {
         {
             last += 1;
         }
-        Ok(LogSurvey { last, keeps_conditions })
+        Ok(LogSurvey { last, reached, keeps_conditions })
     }
 
     /// Keeps the last segment that this store wrote on its disk, and in the bucket, where a restore
     /// through any other store must find it too.
     pub async fn keep_last_segment(&self) -> ! {
         let _at_the_stop = SaveOnDrop(&self.objects);
-        let keep = async || {
+        // A store that starts may be far behind another, or over a bucket that takes no writes.
+        let mut noted = self.objects.stamps.last_segment.get().map_or(0, |it| it.number);
+        let mut keep = async || {
             let objects = self.objects.clone();
             let saved =
                 tokio::task::spawn_blocking(move || objects.stamps.last_segment.save()).await?;
-            if let Some(own) = self.objects.stamps.last_segment.get().filter(|_| !self.is_away())
-                && self.objects.look_up(&segment_path(own.number)).await?.is_none()
-            {
-                self.restore_end().await?;
+            if let Some(own) = self.objects.stamps.last_segment.get().filter(|_| !self.is_away()) {
+                if self.objects.look_up(&segment_path(own.number)).await?.is_none() {
+                    self.restore_end().await?;
+                } else if std::mem::replace(&mut noted, own.number) != own.number {
+                    self.note_end(own.number).await?;
+                }
             }
             anyhow::Ok(saved?)
         };
@@ -128,6 +138,14 @@ impl Bucket {
                 tracing::debug!("cannot keep the end of the hub's log: {error:#}");
             }
         }
+    }
+
+    /// It is tried once, and not on a full disk, since a write that fails counts against this store.
+    async fn note_end(&self, number: u64) -> Result<()> {
+        if self.fullness().await == Some(Fullness::Roomy) {
+            self.objects.write(&END_PATH.into(), &number.to_string().into()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the last segment's number, once the one that this store wrote is back if it was later.

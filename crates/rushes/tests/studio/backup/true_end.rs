@@ -37,6 +37,31 @@ fn k5_a_restore_notices_that_the_end_of_the_log_has_vanished() {
 }
 
 #[test]
+fn k5_so_it_does_if_the_store_that_wrote_it_is_lost_too() {
+    let (studio, a, _) = Studio::pair();
+    let (key_file, bucket) =
+        (save_recovery_key(&studio, "hub-1"), studio.node("store-1").unwrap().bucket());
+    commit(&a, "film/cut");
+    (0..2).for_each(|_| drop(back_up(&studio)));
+    let sound = segments(&studio).len();
+    grant(&studio, "first");
+    let end = || fs::read_to_string(bucket.join("v1/log-end")).ok()?.parse().ok();
+    wait_until("the store has noted the log's end", || end() > Some(sound));
+    studio.wipe(&["hub-1", "store-1"]).unwrap();
+    segments(&studio)[sound..].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let restore = |name: &str, more: &[&str]| {
+        let mut command = rushes(&["hub", "restore", "--listen", "127.0.0.1:1", "--folder"]);
+        command.arg(&bucket).arg("--key-file").arg(&key_file).args(more);
+        command.arg("--data").arg(studio.scratch().join(name));
+        command
+    };
+    let refusal = fail(&mut restore("refused", &[]));
+    assert!(refusal.contains("had reached") && refusal.contains("--accept-loss"), "{refusal}");
+    succeed(&mut restore("accepted", &["--accept-loss"]));
+    succeed(&mut restore("again", &[]));
+}
+
+#[test]
 fn k5_a_replica_that_ends_before_a_vanished_segment_serves_and_writes_nothing() {
     let (studio, a, _) = Studio::pair();
     commit(&a, "film/cut");
