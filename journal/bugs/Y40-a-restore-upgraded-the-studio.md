@@ -9,4 +9,10 @@ If it is not installed, the operator has no other program, so the restore goes o
 
 **Test.** `following_releases::y40_*`.
 
-**Left.** Saves that 990f25c7 queued behind a folder's move to another project are still refused after the upgrade. They must wait for that move, which their rows do not mark. That was not attempted.
+## Saves behind a move to another project
+
+**Showed.** 990f25c7 let saves follow such a move into the queue. They overtook it, and the upgraded hub refused them.
+
+**Fix.** Its rows do not mark that move, so a workstation finds it as it starts, by where its two folders are. What is queued under it then waits for it. Marking it as today's moves are marked would have refused new work there until the hub answered.
+
+**Test.** `crossing::y40_*` in the drive's rules.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rushes_ledger::{FileId, OpId, Place};
 
-use crate::state::queue::Op;
+use crate::state::queue::{Action, Op};
 use crate::{Drive, Errno, Need, Now, RenameClaim, Stop};
 
 /// Other programs wait for the verdict for as long as the rename does.
@@ -30,6 +30,18 @@ impl Drive {
     pub(super) fn begin_crossing(&mut self, op: OpId, folder: FileId) {
         self.crossings.awaited = Some(op);
         self.mean_drafts_for(folder, None, self.highest_folder(folder));
+    }
+
+    /// Early releases let later work follow such a move into the queue. The hub refuses any that
+    /// overtakes it, so that work waits for the move.
+    pub(crate) fn find_early_crossings(&mut self) {
+        let crosses = |op: &&Op| {
+            let Action::MoveFolder { from, to, .. } = &op.action else { return false };
+            let project = |it: &Place| self.highest_folder(it.folder).unwrap_or(op.file);
+            !op.changes_project && project(from) != project(to)
+        };
+        let moves = self.queue.ops.values().map(|it| &**it).filter(crosses);
+        self.queue.early_crossings = moves.map(|it| it.id).collect();
     }
 
     fn mean_drafts_for(&mut self, folder: FileId, old: Option<FileId>, new: Option<FileId>) {

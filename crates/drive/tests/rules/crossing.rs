@@ -349,3 +349,29 @@ fn z85_a_save_during_a_move_does_not_overtake_it() {
     assert_eq!(a.names("closed/shots"), ["cut", "frame", "render"]);
     assert!(hub.find("closed/shots/frame").is_some());
 }
+
+#[test]
+fn y40_nor_does_one_that_an_early_release_has_queued_behind_it() {
+    let (hub, mut a, _b) = studio();
+    a.stall_uploads_from = 10;
+    a.write(&process(), "p/shots/render", "a long upload");
+    begin(&mut a);
+    a.disconnect();
+    a.record();
+    // That release had no such field.
+    let field = b"changes_project";
+    for row in a.disk.rows.values_mut() {
+        row.windows(field.len())
+            .position(|it| it == field)
+            .into_iter()
+            .for_each(|at| row[at] = b'_');
+    }
+    a.start();
+    a.write(&process(), "closed/shots/new", "later");
+    a.connect();
+    a.run();
+    a.stall_uploads_from = u64::MAX;
+    a.sync();
+    assert_eq!(a.names("closed/shots"), ["cut", "new", "render"]);
+    assert!(hub.find("closed/shots/new").is_some());
+}

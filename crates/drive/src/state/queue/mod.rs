@@ -72,6 +72,8 @@ pub(crate) struct Queue {
     /// The processes that are being followed, by the first steps of their saves.
     pub savers: Tracked<OpId, ProcessId>,
     pub awaited: Awaited,
+    /// Moves of folders to other projects that a release before the first has queued.
+    pub early_crossings: BTreeSet<OpId>,
 }
 
 impl Queue {
