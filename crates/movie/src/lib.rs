@@ -58,6 +58,8 @@ pub struct Index {
 
 enum Failure {
     Unexplained,
+    /// Some of its media is in other files.
+    Reference,
     Read(io::Error),
 }
 
@@ -76,7 +78,7 @@ impl Index {
         };
         match index {
             Ok(index) => Ok(Some(index).filter(|it| !it.tracks.is_empty())),
-            Err(Failure::Unexplained) => Ok(None),
+            Err(Failure::Unexplained | Failure::Reference) => Ok(None),
             Err(Failure::Read(error)) => Err(error),
         }
     }
@@ -111,6 +113,17 @@ impl Index {
             .chain(played)
             .map(|it| it.start..it.end + READ_BUFFER_BYTES);
         merged(reaching.collect())
+    }
+}
+
+/// Whether it is a QuickTime movie whose media is in other files. Such a one has no [`Index`].
+pub async fn is_reference(source: &impl Source) -> io::Result<bool> {
+    if Container::of(&source.read(0..8).await?) != Some(Container::Mov) {
+        return Ok(false);
+    }
+    match mov::index(source).await {
+        Err(Failure::Read(error)) => Err(error),
+        index => Ok(matches!(index, Err(Failure::Reference))),
     }
 }
 

@@ -26,6 +26,9 @@ pub(crate) async fn index(source: &impl Source) -> Result<Index, Failure> {
         at += length;
     }
     let moov = moov.ok_or(Unexplained)?;
+    if refers_elsewhere(&moov) {
+        return Err(Failure::Reference);
+    }
     let tables = Tables::all(&moov).ok_or(Unexplained)?;
     let tracks = tracks(&moov, &tables, source).ok_or(Unexplained)?;
     let mut start_s = None;
@@ -35,6 +38,14 @@ pub(crate) async fn index(source: &impl Source) -> Result<Index, Failure> {
         structure.push(at..at.saturating_add(4));
     }
     Ok(Index { structure, tracks, start_s })
+}
+
+/// Each entry of a track's `dref` has a flag that says its media is in this file.
+fn refers_elsewhere(moov: &[u8]) -> bool {
+    let traks = atoms(moov).filter(|it| it.0 == b"trak");
+    let lists = traks.filter_map(|it| find(it.1, &[b"mdia", b"minf", b"dinf", b"dref"])?.get(8..));
+    let is_elsewhere = |(_, entry): (_, &[u8])| entry.get(3).is_some_and(|flags| flags & 1 == 0);
+    lists.flat_map(atoms).any(is_elsewhere) || find(moov, &[b"rmra"]).is_some()
 }
 
 fn tracks(moov: &[u8], tables: &[Tables], source: &impl Source) -> Option<Vec<Track>> {

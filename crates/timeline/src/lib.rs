@@ -18,7 +18,7 @@ mod xmeml;
 pub use frames::{Frames, Sequence};
 pub use limits::MAX_BYTES;
 pub use media::{Media, Use};
-pub use paths::{WrittenPath, card_among};
+pub use paths::{WrittenPath, card_among, may_be_split};
 use rushes_movie::Span;
 
 #[derive(Debug, thiserror::Error)]

@@ -97,6 +97,11 @@ impl WrittenPath {
     }
 }
 
+/// Whether cameras record a long clip as several files of this kind.
+pub fn may_be_split(name: &str) -> bool {
+    has_extension(name, &SPANNED_EXTENSIONS) || has_extension(name, &["m2ts", "mts"])
+}
+
 /// Which of the `folders` that lead to a clip holds all of it, on a card whose own records link a clip's
 /// parts and its sound: AVCHD, P2, XDCAM EX or Canon XF.
 pub fn card_among(folders: &[String]) -> Option<usize> {

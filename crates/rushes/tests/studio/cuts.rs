@@ -460,6 +460,28 @@ fn d92_a_first_part_that_was_copied_out_of_its_card_is_doubted_if_its_clip_plays
 }
 
 #[test]
+fn d92_a_reference_movie_and_a_last_part_that_is_full_are_doubted() {
+    let (_studio, desk, _) = Studio::pair();
+    let format = Format::Prores;
+    format.make(&desk.path("film"), "384x216", 4, 1).unwrap();
+    let path = format!("film/{}", format.file_name());
+    let mut movie = desk.read(&path);
+    let flags = memchr::memmem::rfind(&movie, b"dref").unwrap() + 23;
+    movie[flags] = 0;
+    desk.write(path, movie);
+    let error = refusal_of(&desk, timeline(&[Shot { format, frames: 0..2 }], "/film/", 100));
+    assert!(error.contains("its media is in other files"), "{error}");
+
+    desk.shell(
+        "cd film; truncate -s 2040M 00000.MTS A001_001.R3D A002_001.R3D; echo > A002_002.R3D",
+    );
+    for name in ["00000.MTS", "A001_001.R3D"] {
+        assert!(refusal_of(&desk, xml(&[(name, 0..9)])).contains("may go on to another card"));
+    }
+    assert_eq!(media_pinned(&desk, xml(&[("A002_001.R3D", 0..9)])), 2);
+}
+
+#[test]
 fn t58_a_folder_named_like_a_project_is_doubted_if_another_file_matches_too() {
     let (studio, desk, author) = Studio::pair();
     let mixes = ["film/sound/mix.wav", "sound/mix.wav"];

@@ -14,6 +14,7 @@ pub(super) enum Guess {
     Still = 1,
     Card = 2,
     Short = 3,
+    Reference = 4,
 }
 
 /// The file at `taken` was fetched for the timeline's `address`, and may not be all that plays.
@@ -43,6 +44,7 @@ impl fmt::Display for Doubt {
             Guess::Still => write!(f, "{taken} (a still, or frames that stop short of their clip)"),
             Guess::Card => write!(f, "{taken} (its clip may go on to another card)"),
             Guess::Short => write!(f, "{taken} (its clip's times are not all in it)"),
+            Guess::Reference => write!(f, "{taken} (its media is in other files)"),
         }
     }
 }

@@ -221,6 +221,11 @@ impl<'a> Locator<'a> {
             found.files.push(card);
             found.guesses.push(Guess::Card);
             found.is_movie = false;
+        } else if let Some((_, last)) =
+            found.files.iter().filter(|it| may_be_split(&it.1)).max_by_key(|it| &it.1.name)
+            && fills_a_part(last.content().map_or(0, rushes_drive::Content::size))
+        {
+            found.guesses.push(Guess::Card);
         }
         found.path = DrivePath(folders.into_iter().chain(Name::new(&*path.name).ok()).collect());
         Ok(Some(found))
@@ -434,4 +439,13 @@ fn last_of(way: &[NodeId]) -> NodeId {
 
 fn is_absence(errno: Errno) -> bool {
     matches!(errno, Errno::NotFound | Errno::NotFolder)
+}
+
+fn may_be_split(file: &Stat) -> bool {
+    rushes_timeline::may_be_split(&file.name.to_string())
+}
+
+/// A camera begins the next part of a clip just short of 2 or 4 GiB.
+fn fills_a_part(size: u64) -> bool {
+    [2 << 30, 4 << 30].iter().any(|limit: &u64| (limit - limit / 8..=*limit).contains(&size))
 }

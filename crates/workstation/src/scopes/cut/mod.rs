@@ -33,8 +33,8 @@ const MEDIA_AT_ONCE: usize = 16;
 struct Trimmed {
     uses: Vec<Use>,
     ranges: Option<Box<[Range<u64>]>>,
-    /// The addresses of those that play past its end.
-    outrunning: Vec<String>,
+    /// The addresses of those that may play more than it holds.
+    doubted: Vec<(String, Guess)>,
 }
 
 /// What the last look found.
@@ -138,10 +138,10 @@ impl CutSurvey {
                     None => error,
                 });
             for ((spot, _), trimmed) in &self.movies {
-                doubts.extend(trimmed.outrunning.iter().map(|address| Doubt {
+                doubts.extend(trimmed.doubted.iter().map(|(address, guess)| Doubt {
                     taken: paths[&(*spot, address)].clone(),
                     address: address.clone(),
-                    guess: Guess::Short,
+                    guess: *guess,
                 }));
             }
         }

@@ -13,7 +13,7 @@ use rushes_staging::{Snapshot, StoredFiles};
 use rushes_timeline::{Cut, MAX_BYTES, Use};
 use rushes_wire::Due;
 
-use super::Trimmed;
+use super::{Guess, Trimmed};
 use crate::Parts;
 use crate::publish::blocks::Fetcher;
 
@@ -54,10 +54,13 @@ pub(super) async fn movie(
     let fetcher = Fetcher(&parts.swarm, due);
     let opened = Opened { bytes: Snapshot::stored(file), stored: StoredFiles::new(&fetcher) };
     let Some(index) = Index::read(&opened).await? else {
-        return Ok(Trimmed { uses, ranges: None, outrunning: Vec::new() });
+        let is_reference = rushes_movie::is_reference(&opened).await?;
+        let doubted = uses.iter().filter(|_| is_reference);
+        let doubted = doubted.map(|it| (it.media.address.clone(), Guess::Reference)).collect();
+        return Ok(Trimmed { uses, ranges: None, doubted });
     };
     let outrunning = uses.iter().filter(|it| it.outruns(&index));
-    let outrunning = outrunning.map(|it| it.media.address.clone()).collect();
+    let doubted = outrunning.map(|it| (it.media.address.clone(), Guess::Short)).collect();
     let spans =
         uses.iter().flat_map(|it| it.spans_in(&index, handles.seconds(it.media.frames_per_s)));
     let ranges = index.bytes_for(&Vec::from_iter(spans));
@@ -66,5 +69,5 @@ pub(super) async fn movie(
     let paged =
         |it: Range<u64>| it.start / page * page..it.end.next_multiple_of(page).min(file.size);
     let ranges = Some(merged(ranges.into_iter().map(paged).collect()).into());
-    Ok(Trimmed { uses, ranges, outrunning })
+    Ok(Trimmed { uses, ranges, doubted })
 }
