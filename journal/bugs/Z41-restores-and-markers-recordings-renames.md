@@ -32,3 +32,5 @@ Y42's needless conflict, after a colleague renames a file twice to correct its c
 The hub does so only for the trash of the snapshot's own folder. A file that has left that folder keeps its history where it is.
 
 **Tests.** `keeping::usage::y42_t72_*` in the ledger, `console::restoring::t72_*`, and `snapshots::z49_*`.
+
+The console now also leaves a marker in the trash if anything that it vouches for stays there. That has no test.

@@ -1,12 +1,13 @@
 //! Bringing back a version, or a file or folder from the trash.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use axum::Form;
 use axum::extract::Path;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
-use rushes_hub_api::{HubError, PurgeChange, Undeleting};
+use rushes_hub_api::{HubClient, HubError, PurgeChange, Undeleting};
 use rushes_ledger::{
     Answer, Change, DrivePath, Entry, FileId, Located, OpId, Position, Purge, Query, Refusal,
 };
@@ -73,9 +74,7 @@ pub async fn restore(
         }
         inside.retain(|it| it.entry.id != file);
         // Markers come back last, and the deepest first.
-        let settings = rushes_drive::Settings::default();
-        let is_marker = |it: &Entry| !it.is_folder() && settings.is_marker(&it.name);
-        inside.sort_by_key(|it| is_marker(&it.entry).then_some(std::cmp::Reverse(it.path.0.len())));
+        inside.sort_by_key(|it| is_marker(it).then_some(std::cmp::Reverse(it.path.0.len())));
     } else if located.entry.made_by != last && !is_repeat(&visitor, changes[0].0).await? {
         return Err(Refusal::Stale.into());
     }
@@ -86,11 +85,16 @@ pub async fn restore(
             base: None,
         }));
     }
+    let paths =
+        Vec::from_iter([&path].into_iter().chain(inside.iter().map(|it| &it.path)).cloned());
+    let markers =
+        changes.split_off(changes.len() - inside.iter().filter(|it| is_marker(it)).count());
     // A folder must not be left half restored because its tab was closed.
-    let restoring = tokio::spawn(submit(visitor.hub.clone(), changes));
+    let restoring =
+        tokio::spawn(submit_marking(visitor.hub.clone(), changes, markers, paths.clone()));
     let results = restoring.await.expect("it does not panic")?;
-    let paths = [&path].into_iter().chain(inside.iter().map(|it| &it.path));
-    let refused = paths.zip(&results).filter_map(|(path, it)| Some((path, it.as_ref().err()?)));
+    let refused =
+        paths.iter().zip(&results).filter_map(|(path, it)| Some((path, it.as_ref().err()?)));
     let refused = Vec::from_iter(refused);
     if refused.len() == results.len() {
         return Err(refused[0].1.clone().into());
@@ -111,6 +115,36 @@ pub async fn restore(
     let (named, merged) = (named.join(","), file == project && restored != file);
     let url = format!("{url}?restored=true&renamed={named}&more={more}&merged={merged}&{purge}");
     Ok(Redirect::to(&url).into_response())
+}
+
+fn is_marker(file: &Located) -> bool {
+    static SETTINGS: LazyLock<rushes_drive::Settings> = LazyLock::new(Default::default);
+    !file.entry.is_folder() && SETTINGS.is_marker(&file.entry.name)
+}
+
+/// A marker stays in the trash if anything that it vouches for does. `paths` are those of both lists.
+async fn submit_marking(
+    hub: HubClient,
+    files: Vec<(u64, Change)>,
+    markers: Vec<(u64, Change)>,
+    paths: Vec<DrivePath>,
+) -> PageResult<Vec<Result<Option<FileId>, Refusal>>> {
+    let mut results = submit(hub.clone(), files).await?;
+    let failed = paths.iter().zip(&results).filter(|it| it.1.is_err()).map(|it| it.0);
+    let failed = Vec::from_iter(failed);
+    let obstacle = |marker: &DrivePath| {
+        let folder = match &marker.0[..] {
+            [above @ .., folder, _] if rushes_drive::holds_manifests(folder) => above,
+            names => &names[..names.len() - 1],
+        };
+        let path = failed.iter().find(|it| it.0.starts_with(folder))?;
+        Some(Refusal::Invalid(format!("it is a marker, and {path} has not come back")))
+    };
+    let obstacles = Vec::from_iter(paths[results.len()..].iter().map(obstacle));
+    let due = markers.into_iter().zip(&obstacles).filter(|it| it.1.is_none()).map(|it| it.0);
+    let mut marked = submit(hub, due.collect()).await?.into_iter();
+    results.extend(obstacles.into_iter().filter_map(|it| it.map(Err).or_else(|| marked.next())));
+    Ok(results)
 }
 
 async fn purge_of(visitor: &Visitor, project: FileId) -> PageResult<Option<Purge>> {
