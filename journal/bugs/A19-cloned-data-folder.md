@@ -69,3 +69,13 @@ A file of release 1 is believed, and rewritten at the first start.
 **Cost.** A data folder that is restored from a backup, or moved to another disk, stays offline until its reservations end or are broken.
 
 **Left.** An image of the whole disk from after the grant is still a reboot in all that it can say. So is a copy that was made under release 1.
+
+## An image of the disk
+
+**Fix.** A workstation that has reservations raises their token at each connection, every ten minutes, and as it stops (`workstation/src/tokens.rs`). An image from before the last of those is kept out. That also gives the reservations of release 1 a token.
+
+**Test.** `copies::a19_so_is_an_image_*`. Its last line shows what is left.
+
+**Cost.** One synced file and one commit each time, and a stop waits up to two seconds for that. If an image connects first, the original is the one that is kept out, and its saves conflict once the reservation has ended.
+
+**Left.** An image that is made after the last raising has every byte that the original has, so by the argument above no fix exists. The first to connect now keeps the other out, where both used to commit. Offline, both still show the reservation as theirs.

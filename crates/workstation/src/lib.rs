@@ -34,6 +34,7 @@ mod second_look;
 mod space;
 mod staged;
 mod submit;
+mod tokens;
 mod view_lease;
 mod waiting;
 

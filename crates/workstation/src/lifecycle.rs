@@ -137,6 +137,7 @@ impl Workstation {
         parts.spawn(publish::freeing::run(parts.clone()));
         parts.spawn(publish::blockless::run(parts.clone()));
         parts.spawn(crate::holds::run(parts.clone()));
+        parts.spawn(crate::tokens::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(publish::setbacks::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
@@ -166,6 +167,7 @@ impl Workstation {
             }
         };
         let _ = timeout(LAST_SAVES_TIMEOUT, last_saves).await;
+        crate::tokens::raise(&self.0).await;
         self.0.stopped.cancel();
         self.0.publisher.cancel_all();
         report::last(&self.0).await;

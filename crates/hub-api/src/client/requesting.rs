@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_ledger::limits::TICKET_TERM;
-use rushes_ledger::{Change, Submission, Time};
+use rushes_ledger::{Action, Change, Submission, Time};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -67,6 +67,13 @@ impl HubClient {
             }
         }
         Ok(())
+    }
+
+    /// From now on, no copy that has been made of this disk has its reservations.
+    pub async fn raise_token(&self) -> Result<(), HubError> {
+        let Some(tokens) = &self.tokens else { return Ok(()) };
+        let token = tokens.draw(self.log_time().await?).await;
+        self.manage(Action::RaiseToken(token)).await.map(drop)
     }
 
     async fn log_time(&self) -> Result<Time, HubError> {

@@ -224,3 +224,18 @@ async fn a19_a_copy_of_a_folder_from_after_a_reservation_is_kept_out_too() {
     assert_eq!(attach_with(&rig, &enrolment, copy.token()).await, Err(HubError::HeldElsewhere));
     assert_eq!(enrolment.token(), token);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_so_is_an_image_from_after_it_once_the_original_has_raised_its_token() {
+    let rig = Rig::start(1).await;
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let (scope, term) = (make_project(&original, "film").await, Duration::from_secs(3600));
+    let asking = vec![submission(|_| Change::Reserve { scope, term }).1];
+    original.submit(asking, Position::default()).await.unwrap();
+    let image = enrolment.token();
+    original.raise_token().await.unwrap();
+    drop(original);
+    assert_eq!(attach_with(&rig, &enrolment, image).await, Err(HubError::HeldElsewhere));
+    // An image that is made now is the original after a reboot, in all that it can say.
+    assert_eq!(attach_with(&rig, &enrolment, enrolment.token()).await, Ok(()));
+}

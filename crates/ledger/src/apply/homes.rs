@@ -35,6 +35,16 @@ pub fn has_reserved_since(
 }
 
 impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn raise_token(&mut self, caller: &Caller, token: Time) -> Result<(), Refusal> {
+        for Reservation { id, holder, .. } in self.tables.all(keys::RESERVATIONS) {
+            let key = keys::token(id);
+            if holder.machine == caller.author.machine && self.tables.row(&key) < Some(token) {
+                self.tables.put_row(&key, &token);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn move_in(&mut self, caller: &Caller, here: &Home) -> Result<(), Refusal> {
         let machine = caller.author.machine;
         if holds_elsewhere(self.tables, machine, here, self.now()) {

@@ -67,6 +67,8 @@ pub enum Action {
     SetAddress(String),
     /// Any machine, for itself. Forbidden while it holds anything from another home.
     MoveIn(crate::Home),
+    /// A workstation, for all its reservations. See [`crate::Submission::token`].
+    RaiseToken(Time),
     /// Creates the user if need be. `None` leaves a right as it is.
     SetUser {
         user: String,
