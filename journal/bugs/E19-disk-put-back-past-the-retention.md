@@ -46,3 +46,9 @@ The first version also held a dropped snapshot's versions for that week, which a
 After a start with no hub, `cp` of a file that is not all there gives EIO.
 
 **Left.** A running virtual machine that is put back with its memory has had no start, so its copy from a project that was purged meanwhile is not refused. Nothing keeps a wholly cached base in the cache until its edit commits.
+
+## A copy after a start
+
+Refusing that `cp` weakened the promise that an offline desk goes on after a start. It is now refused only after a boot, and to another project. [The decision](../images-and-purges.md) shows why that much must stay, and why a virtual machine has no fix.
+
+**Tests.** `purging::moved::e19_*`, and `e19_an_image_*` beside the anchor.

@@ -28,6 +28,19 @@ impl Drive {
         }
     }
 
+    /// False for what is in a snapshot or in history.
+    pub fn are_in_one_project(&self, one: NodeId, other: NodeId) -> bool {
+        let start = |node| {
+            let new = self.drafts.all.values().find(|it| it.node == node && it.is_new());
+            new.map(|it| it.place.folder).or_else(|| self.file_id(node))
+        };
+        let project = |node| match self.lineage(start(node)?)[..] {
+            [.., project, FileId::ROOT] => Some(project),
+            _ => None,
+        };
+        project(one).is_some_and(|it| Some(it) == project(other))
+    }
+
     /// The others of a conflicted file and its sides, given any one.
     pub fn rivals_of(&self, node: NodeId) -> Vec<Stat> {
         let Some(entry) = self.file_id(node).and_then(|it| self.mirror.entry(it)) else {
@@ -70,7 +83,7 @@ impl Drive {
                 u64::from(draft.dirty || self.drafts.doubted_until(draft).is_some());
         }
         let path = self.path_of(under);
-        let notices = self.notices.recent.values();
+        let notices = self.notices.recent.values().filter(|it| !self.may_be_last_users(&it.path));
         let relevant =
             notices.filter(|it| it.path.0.starts_with(&path.0) || path.0.starts_with(&it.path.0));
         status.notices = relevant.cloned().collect();

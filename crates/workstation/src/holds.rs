@@ -6,11 +6,11 @@
 
 mod anchor;
 pub(crate) mod gate;
+mod sighting;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
@@ -70,16 +70,22 @@ fn note_shown(parts: &Parts, shown: &mut VecDeque<(Time, BlockId)>, root: BlockI
 pub(crate) async fn run(parts: Arc<Parts>) {
     // This records the present id, so that a later one can take over what it holds.
     parts.local.with_drive(|drive, _| drive.former_ids());
-    tokio::join!(hear_hub(&parts), keep_anchored(&parts), keep_renewing(&parts));
+    hear_hub(&parts).await;
+    tokio::join!(keep_anchored(&parts), keep_renewing(&parts));
 }
 
-async fn hear_hub(parts: &Parts) {
+/// Afterwards nothing shows that was purged while this disk lay in an image, or under an early release.
+async fn hear_hub(parts: &Arc<Parts>) {
     parts.hub.online().await;
     while catch_up(parts).await.is_err() {
         sleep(FIRST_RETRY_DELAY).await;
         parts.hub.online().await;
     }
-    parts.gate.has_heard_hub.store(true, Relaxed);
+    if let Some(date) = parts.gate.anchor.date()
+        && parts.gate.anchor.origin() != anchor::Origin::Latest
+    {
+        anchor_view(parts, date).await;
+    }
 }
 
 /// Renewals set the anchor too, but an idle studio has none, and their timer stops while a laptop sleeps.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{FileId, User, is_same_label};
+use rushes_ledger::{DrivePath, FileId, Place, User, is_same_label};
 
 use crate::state::mirror::Listing;
 use crate::state::queue::Op;
@@ -43,6 +43,13 @@ impl Drive {
         self.standing.rights = Some(User { name: user.into(), ..User::default() });
         self.record_standing();
         self.review_withheld();
+    }
+
+    /// A notice has only a path, so it shows only if a project in sight has its first name.
+    pub(crate) fn may_be_last_users(&self, path: &DrivePath) -> bool {
+        let Some(name) = path.0.first().filter(|_| !self.withheld.is_empty()) else { return false };
+        let project = self.mirror.at(&Place { folder: FileId::ROOT, name: name.clone() }.spot());
+        project.is_none_or(|it| self.withheld.contains_key(&it))
     }
 
     pub(super) fn review_withheld(&mut self) {

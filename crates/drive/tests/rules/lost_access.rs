@@ -402,3 +402,21 @@ fn a42_a31_nor_does_it_follow_its_folder_if_she_has_both_projects() {
     );
     assert_eq!(a.drive.saves_kept_here().len(), 2);
 }
+
+#[test]
+fn h134_a_data_folder_that_has_changed_user_shows_no_notice_of_the_last_users_projects() {
+    let (_hub, mut a, mut b) = pair();
+    for (station, text) in [(&mut a, "ann"), (&mut b, "bob")] {
+        station.names("p");
+        station.disconnect();
+        station.write(&process(), "p/secret", text);
+    }
+    for station in [&mut b, &mut a] {
+        station.connect();
+        station.sync();
+    }
+    assert!(a.was_told("has a conflict"));
+    a.disconnect();
+    a.drive.handle_user(a.now(), "eve");
+    assert!(!a.was_told("has a conflict"));
+}

@@ -409,7 +409,10 @@ impl Volume {
         if len == 0 {
             return Ok(0);
         }
-        self.workstation.leave_to_refer(&excerpt, source.node).await.map_err(|_| decline())?;
+        self.workstation
+            .leave_to_refer(&excerpt, source.node, target.node)
+            .await
+            .map_err(|_| decline())?;
         let mut head = Vec::new();
         if self.workstation.with_drive(|it, _| it.database_of_journal(target.node)).is_some() {
             let (readers, len) = (self.workstation.readers(), len.min(sqlite::JOURNAL_HEAD_BYTES));

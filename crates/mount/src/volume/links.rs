@@ -43,7 +43,8 @@ impl Volume {
             let source = self.handle(from)?;
             let excerpt = source.reader.body.excerpt(0, u64::MAX);
             let (bytes, _) = excerpt.ok_or_else(|| refuse("it is not committed yet"))?;
-            let leave = self.workstation.leave_to_refer(&bytes, source.node).await;
+            let to = self.ask(|locked| Ok(locked.inodes.node(folder)?)).await?;
+            let leave = self.workstation.leave_to_refer(&bytes, source.node, to).await;
             leave
                 .map_err(|_| refuse("the hub must be asked whether that version is still kept"))?;
             self.make_copy(sender, (from, bytes.len(), attributes), folder, name).await

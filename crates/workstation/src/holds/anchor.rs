@@ -7,7 +7,8 @@
 //!
 //! An image of the whole disk keeps its anchor, and looks like a machine that was only switched off.
 //! So the anchor is dated, and holds for only as long as the shortest retention keeps a version.
-//! The hub's hold reaches that far back from each renewal.
+//! The hub's hold reaches that far back from each renewal. A purge that is ordered to begin at once
+//! does not wait that long, so a copy also asks where the anchor has come from.
 
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
@@ -18,24 +19,49 @@ use parking_lot::Mutex;
 use rushes_hub_api::identity_of_file;
 use rushes_ledger::limits::MIN_RETENTION;
 
+use super::sighting::Sighting;
+
 const FILE_NAME: &str = "anchor";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Origin {
+    /// No later one has been made, so the hub has had no later report from this data folder.
+    Latest,
+    /// The computer has booted since. Its disk may be an image.
+    Unknown,
+    PutBack,
+}
 
 pub(super) struct Anchor {
     path: PathBuf,
     /// When every version that is shown was last known to be current.
     date: Mutex<Option<SystemTime>>,
+    origin: Mutex<Origin>,
+    sighting: Sighting,
     writing: Mutex<()>,
 }
 
 impl Anchor {
     /// A new data folder has none, and nor has one of an earlier release, whose age is unknown.
-    pub fn load(data: &Path) -> Self {
+    pub fn load(data: &Path, sighting: Sighting) -> Self {
         let path = data.join(FILE_NAME);
-        let is_own = |file: &Metadata| {
-            fs::read_to_string(&path).is_ok_and(|it| it == identity_of_file(file))
-        };
+        let text = fs::read_to_string(&path).ok();
+        let is_own = |file: &Metadata| text == Some(identity_of_file(file));
         let date = path.metadata().ok().filter(is_own).and_then(|it| it.modified().ok());
-        Self { path, date: date.into(), writing: Mutex::default() }
+        let origin = match sighting.last() {
+            None => Origin::Unknown,
+            last if last == text => Origin::Latest,
+            Some(_) => Origin::PutBack,
+        };
+        Self { path, date: date.into(), origin: origin.into(), sighting, writing: Mutex::default() }
+    }
+
+    pub fn date(&self) -> Option<SystemTime> {
+        *self.date.lock()
+    }
+
+    pub fn origin(&self) -> Origin {
+        *self.origin.lock()
     }
 
     pub fn holds(&self) -> bool {
@@ -52,20 +78,25 @@ impl Anchor {
     /// stop a renewal.
     pub fn set(&self, date: SystemTime) {
         let _one_at_a_time = self.writing.lock();
+        self.sighting.forget();
         if let Err(error) = self.write(date) {
             tracing::warn!("cannot write {}: {error}", self.path.display());
         }
         *self.date.lock() = Some(date);
+        *self.origin.lock() = Origin::Latest;
     }
 
     fn write(&self, date: SystemTime) -> io::Result<()> {
         let draft = self.path.with_extension("new");
         drop(fs::remove_file(&draft));
         let mut file = fs::File::create_new(&draft)?;
-        file.write_all(identity_of_file(&file.metadata()?).as_bytes())?;
+        let text = identity_of_file(&file.metadata()?);
+        file.write_all(text.as_bytes())?;
         file.set_modified(date)?;
         file.sync_all()?;
-        fs::rename(draft, &self.path)
+        fs::rename(draft, &self.path)?;
+        drop(self.sighting.note(&text));
+        Ok(())
     }
 }
 
@@ -73,10 +104,29 @@ impl Anchor {
 mod tests {
     use super::*;
 
+    fn load(data: &Path) -> Anchor {
+        Anchor::load(data, Sighting::under(data, data))
+    }
+
+    #[test]
+    fn e19_an_image_is_told_from_a_restart_until_the_computer_boots() {
+        let data = tempfile::tempdir().unwrap();
+        let [path, image] = [FILE_NAME, "image"].map(|it| data.path().join(it));
+        load(data.path()).set(SystemTime::now());
+        assert_eq!(load(data.path()).origin(), Origin::Latest);
+        fs::hard_link(&path, &image).unwrap();
+        load(data.path()).set(SystemTime::now());
+        fs::rename(image, path).unwrap();
+        let anchor = load(data.path());
+        assert!(anchor.holds() && anchor.origin() == Origin::PutBack);
+        anchor.sighting.forget();
+        assert_eq!(load(data.path()).origin(), Origin::Unknown);
+    }
+
     #[test]
     fn e19_an_anchor_outlasts_a_restart_and_not_a_backup_written_over_it() {
         let data = tempfile::tempdir().unwrap();
-        let (start, path) = (|| Anchor::load(data.path()), data.path().join(FILE_NAME));
+        let (start, path) = (|| load(data.path()), data.path().join(FILE_NAME));
         assert!(!start().holds() && !start().holds());
         start().set(SystemTime::now());
         assert!(start().holds() && start().holds());
@@ -93,9 +143,9 @@ mod tests {
         let (now, days) = (SystemTime::now(), |count: u64| Duration::from_hours(24 * count));
         for (date, holds) in [(now - days(6), true), (now - days(7), false), (now + days(8), false)]
         {
-            let anchor = Anchor::load(data.path());
+            let anchor = load(data.path());
             anchor.set(date);
-            assert_eq!([anchor.holds(), Anchor::load(data.path()).holds()], [holds; 2]);
+            assert_eq!([anchor.holds(), load(data.path()).holds()], [holds; 2]);
         }
     }
 }

@@ -5,11 +5,11 @@
 //! Without that, the program copies the bytes.
 //!
 //! Nor does it hold what was purged while this disk lay in an image, or under an early release. So
-//! after each start, any copy needs the hub to have been heard once.
+//! until a computer that has booted hears the hub, it refers only to what is in the copy's own project.
+//! A purge of that project would leave the copy nowhere to go anyway.
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,7 +22,8 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::anchor::Anchor;
+use super::anchor::{Anchor, Origin};
+use super::sighting::Sighting;
 use super::{hold_for_certain, hold_shown};
 use crate::{Parts, Workstation, ask};
 
@@ -35,14 +36,13 @@ const ANCHOR_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Gate {
     pub(super) anchor: Anchor,
     pub(super) wants_anchor: Notify,
-    pub(super) has_heard_hub: AtomicBool,
     unanswered: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Gate {
     pub fn new(data: &Path) -> Self {
-        let (wants_anchor, has_heard_hub, unanswered) = Default::default();
-        Self { anchor: Anchor::load(data), wants_anchor, has_heard_hub, unanswered }
+        let (wants_anchor, unanswered) = Default::default();
+        Self { anchor: Anchor::load(data, Sighting::of(data)), wants_anchor, unanswered }
     }
 }
 
@@ -83,9 +83,16 @@ impl Workstation {
             || promptly(&self.0, catching_up).await.is_ok()
     }
 
-    /// Whether a draft may refer to the blocks of `excerpt`, which is part of `from`.
-    pub async fn leave_to_refer(&self, excerpt: &Snapshot, from: NodeId) -> Result<()> {
-        let is_held = || self.holds_its_view() && self.0.gate.has_heard_hub.load(Relaxed);
+    /// Whether a draft may refer to the blocks of `excerpt`, which is part of `from`. `to` is its file or folder.
+    pub async fn leave_to_refer(&self, excerpt: &Snapshot, from: NodeId, to: NodeId) -> Result<()> {
+        let is_held = || {
+            self.holds_its_view()
+                && match self.0.gate.anchor.origin() {
+                    Origin::Latest => true,
+                    Origin::Unknown => self.0.local.peek(|it| it.are_in_one_project(from, to)),
+                    Origin::PutBack => false,
+                }
+        };
         ensure!(self.is_kept(excerpt, is_held).await, "it may have expired or been purged");
         let (parts, root) = (&self.0, excerpt.stored_files().into_iter().next().map(|it| it.root));
         let version = parts.local.peek(|drive| drive.version_shown_as(from));

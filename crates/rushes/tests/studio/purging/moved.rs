@@ -296,3 +296,28 @@ fn e40_a_restored_hub_spares_the_copy_of_a_workstation_that_is_away() {
     sync(&it.b, &it.a);
     assert!(it.b.read("ad/copy.mov") == footage(1));
 }
+
+#[test]
+fn e19_a_laptop_that_starts_offline_copies_what_it_lacks_and_after_a_boot_within_its_project() {
+    let it = with_a_plate();
+    let (runtime, anchor) = (std::env::temp_dir(), it.b.data.join("anchor"));
+    let runtime = std::env::var_os("XDG_RUNTIME_DIR").map_or(runtime, Into::into);
+    let sighting = || {
+        let all = names_in(&runtime).into_iter().filter(|it| it.starts_with(".rushes-anchor-"));
+        let anchor = std::fs::read(&anchor).ok()?;
+        all.map(|it| runtime.join(it)).find(|it| std::fs::read(it).is_ok_and(|it| it == anchor))
+    };
+    wait_for("it is anchored", sighting);
+    it.studio.go_offline(&it.b);
+    it.studio.stop(&["leith-1"]).and_then(|()| it.studio.start(&["leith-1"])).unwrap();
+    it.b.shell("cp film/plate.mov ad/restarted.mov");
+    it.studio.stop(&["leith-1"]).unwrap();
+    std::fs::remove_file(sighting().unwrap()).unwrap();
+    it.studio.start(&["leith-1"]).unwrap();
+    it.b.shell("cp film/plate.mov film/keep/booted.mov && ! cp film/plate.mov ad/booted.mov");
+    it.studio.go_online(&it.b);
+    sync(&it.b, &it.a);
+    assert!(
+        ["ad/restarted.mov", "film/keep/booted.mov"].iter().all(|at| it.a.read(at) == footage(1))
+    );
+}
