@@ -77,6 +77,18 @@ def restore(lab: Lab) -> Strike:
     return strike
 
 
+def lose_segment(lab: Lab) -> Strike:
+    """Every replica is lost, and so is the log's last segment. The store that wrote it is not."""
+    restore_hub = restore(lab)
+
+    def strike() -> None:
+        lab.lab("kill", *lab.named("hub"))
+        max(lab.data(STORES[0]).with_name("bucket").glob("v1/log/*/*[0-9]")).unlink()
+        restore_hub()
+
+    return strike
+
+
 def lose_bucket(lab: Lab) -> Strike:
     """Every replica is lost, and the bucket goes back to a copy. That does lose history."""
     restore_hub, stores = restore(lab), lab.named("store")
@@ -149,4 +161,5 @@ DISASTERS: dict[str, Callable[[Lab], Strike]] = {
     "roll-back": roll_back,
     "restore": restore,
     "override": override,
+    "lost-segment": lose_segment,
 }

@@ -7,6 +7,7 @@ from drills import (
     copies,
     damage,
     gateway,
+    going_back,
     growing,
     names,
     notices,
@@ -22,7 +23,7 @@ from drills import (
 from drills.kit import DRILLS
 
 TOPICS = [
-    *(access, bucket, console, copies, damage, gateway, growing, names, notices),
+    *(access, bucket, console, copies, damage, gateway, going_back, growing, names, notices),
     *(outages, reading, recoveries, replicas, tools, upgrade, watching, wire),
 ]
 __all__ = ["DRILLS"]

@@ -30,12 +30,12 @@ def _mark(d: Drill, way: str) -> Strike:
 
 
 def _after_each_loss(script: Callable[[Drill, Mark], None]) -> None:
-    for way, part in (("restore", QUICK), ("override", LONG)):
+    for way, part in (("restore", QUICK), ("override", LONG), ("lost-segment", LONG)):
 
         def play(d: Drill, way: str = way) -> None:
             script(d, partial(_mark, d, way))
 
-        play.__name__ = f"{script.__name__}_after_{way}"
+        play.__name__ = f"{script.__name__}_after_{way.replace('-', '_')}"
         drill(part=part)(play)
 
 
