@@ -325,6 +325,9 @@ impl Drive {
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 let is_checkpoint =
                     op.put().and_then(|it| it.growth.as_ref()).is_some_and(|it| it.is_growing);
+                let saved =
+                    crate::Saved { version: op.id, content: crate::Content::Blocks(content) };
+                drive.note_committed_database(saved);
                 drive.tasks.push_back(Task::Committed { file: landed, content, is_checkpoint });
             }
         });

@@ -126,3 +126,23 @@ fn u15_a_desks_clean_stop_saves_logged_commits() {
     assert_eq!(sql_on_copy(&b.path("p/wal"), CHECK), "ok\nfirst,one,two");
     assert_no_conflicts(&[&a, &b]);
 }
+
+#[test]
+fn u15_logged_commits_are_a_side_if_a_colleagues_version_has_taken_the_databases_place() {
+    let (studio, a, b) = Studio::pair();
+    let mut connection = after_two_commits(&a, "wal");
+    wait_until("both are saved", || {
+        sync(&a, &b);
+        sql_on_copy(&b.path("p/wal"), CHECK) == "ok\nfirst,one,two"
+    });
+    b.shell("cat p/wal > /dev/null; printf other > p/new; mv p/new p/wal");
+    sync(&b, &a);
+    assert_eq!(connection.run(&insert("three", 1)), "");
+    studio.crash_and_restart(&a.name);
+    drop(connection);
+    sync(&a, &b);
+    assert_eq!(b.text("p/wal"), "other");
+    let side = b.json(&["conflicts", "p/wal"])[0]["sides"][0]["file"].take();
+    let side = side.as_str().expect("the last commit is nowhere");
+    assert_eq!(sql_on_copy(side.as_ref(), CHECK), "ok\nfirst,one,two,three");
+}
