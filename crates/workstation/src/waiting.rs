@@ -37,9 +37,7 @@ pub enum WaitForHub {
 pub enum NotCommitted {
     /// It stays queued.
     Yet,
-    /// So it does, and it is only the hub or the store that keeps it there.
-    Outage,
-    /// Its author has been told.
+    /// Or this machine is revoked. Its author has been told.
     Refused,
 }
 
@@ -214,15 +212,13 @@ impl Workstation {
                     Delivery::Withdrawn => break has_all = false,
                     Delivery::Refused => return Err(NotCommitted::Refused),
                     Delivery::Undecided if waits_for_commits(&self.0) => {}
-                    Delivery::Undecided if !local.peek(Drive::is_revoked) => {
-                        return Err(NotCommitted::Outage);
-                    }
+                    _ if local.peek(Drive::is_revoked) => return Err(NotCommitted::Refused),
                     Delivery::Undecided | Delivery::Held => return Err(NotCommitted::Yet),
                 }
                 if let Some(failed) = publisher.last_failure().filter(|it| *it > began)
                     && failed - *first_failure.get_or_insert(failed) > PATIENCE
                 {
-                    return Err(NotCommitted::Outage);
+                    return Err(NotCommitted::Yet);
                 }
                 _ = timeout(CHECK_INTERVAL, changed).await;
             }

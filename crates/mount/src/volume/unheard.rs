@@ -1,6 +1,7 @@
 //! A `close` whose error nobody would hear: that of a shell, of an exit, or of a call such as `dup2`.
 //!
-//! On a machine that waits for the hub, EIO would there pass for success. So it waits out any outage.
+//! On a machine that waits for the hub, EIO would there pass for success. So it waits out any outage
+//! or hold.
 
 use std::sync::atomic::Ordering;
 

@@ -107,7 +107,7 @@ impl Volume {
         while !is_killed() {
             match self.commit_stores(&handle, is_killed).await {
                 Ok(()) => break,
-                Err(NotCommitted::Yet | NotCommitted::Outage) => sleep(RETRY_INTERVAL).await,
+                Err(NotCommitted::Yet) => sleep(RETRY_INTERVAL).await,
                 Err(NotCommitted::Refused) => return Err(Errno::EIO),
             }
         }

@@ -11,7 +11,7 @@ use super::Volume;
 use crate::failure::Result;
 use crate::process::{Sender, unless_doomed};
 
-/// With an outage.
+/// With an outage or a hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Patience {
     Limited,
@@ -51,7 +51,7 @@ impl Volume {
             let commit = async {
                 loop {
                     match self.workstation.await_commit(&gathered).await {
-                        Err(NotCommitted::Outage) if patience == Patience::Endless => {
+                        Err(NotCommitted::Yet) if patience == Patience::Endless => {
                             self.workstation.sit_out_a_moment_of_outage().await;
                         }
                         committed => return committed.map_err(|_| Errno::EIO),

@@ -495,6 +495,20 @@ import time; time.sleep(5.5); os.close(file); os.chdir('/')";
 }
 
 #[test]
+#[should_panic(expected = "the half has been the version")]
+fn known_bug_u13_nor_is_it_if_samba_has_just_read_another_request() {
+    let (_gateway, studio, a, b) = Gateway::up_with(&["--wait-for-hub=saves"]);
+    let busy = "far = listener.accept()[0]; far.send(b'next'); client.recv(4)";
+    assert_half_conflicts(
+        &studio,
+        &a,
+        &b,
+        &format!("{busy}\n{}", closing_unwatched("os.chdir('/')")),
+    );
+    assert!(!story(&b, "p/f").contains(&"half".into()), "the half has been the version");
+}
+
+#[test]
 fn known_bug_u28_a_watch_of_a_tree_hears_nothing_from_a_folder_that_was_never_listed() {
     let (gateway, _studio, a, b) = Gateway::up();
     b.shell("mkdir -p p/below; cd p/below; touch $(seq -f f%g 400)");

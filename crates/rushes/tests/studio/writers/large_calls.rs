@@ -139,6 +139,26 @@ fn w86_so_it_is_at_the_very_end_that_a_lock_has_moved_the_file_from() {
 }
 
 #[test]
+#[should_panic(expected = "it was appended")]
+fn known_bug_w86_so_it_is_there_beside_a_second_writer() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/take", "");
+    sync(&a, &b);
+    let (log, root) = (b.path("p/take"), b.path("p"));
+    let colleague = format!("printf body >> {} && {RUSHES} sync {}", log.display(), root.display());
+    a.shell(&format!(
+        "python3 - <<'END'
+{AIO}
+first, second = [os.open('p/take', os.O_WRONLY | os.O_APPEND) for _ in range(2)]
+import fcntl; assert os.system('{colleague}') == 0; fcntl.flock(first, fcntl.LOCK_EX)
+by_aio(first, b'HEAD', 0x20)
+END"
+    ));
+    a.sync();
+    assert_ne!(a.text("p/take"), "bodyHEAD", "it was appended");
+}
+
+#[test]
 fn w86_so_it_is_after_a_write_has_failed() {
     let (_studio, a) = alone_with_file();
     a.write("p/take", "head body");
