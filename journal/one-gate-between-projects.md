@@ -26,6 +26,7 @@ A succession has no save to make a side of, so there the owners are told.
 
 An edit is promised to follow a rename, and nothing is to leave a project. Never following across projects would break the first promise in a studio where everyone has every project.
 So work follows unless the new project has a reader whom the old one has not. Otherwise it lands at its old path, as it always did for an author who may not write in the new project.
+This narrows the first promise no further than the rule demands. A late save is not the content that its colleague moved, and the rule's check counts names and attributes too. Modes, times and deletions give nothing away, and still follow.
 That reads every user's row, but only for a change whose folder or file has changed project.
 
 My first version counted the sender as a new reader, which held her save for good once she had lost the old project. An existing test showed that.

@@ -13,3 +13,11 @@
 **Test.** `d118_*` in the cache's inventory. It tests the choice of class, and only the tester's script covers the whole.
 
 **Cost.** In a full cache a large render pushes out the office's older copies, and not only spares.
+
+## It failed again
+
+**Showed.** The script failed once on a busy machine. It did not repeat in six runs, but the cache's own test showed a cause: a class lasts for only a quarter of the cache, the script saves nearly a third, and later reads evict the saves as well.
+
+**Fix.** The cache remembers its machine's saves of the last five minutes, up to half its size. When one is next to go, it becomes a first copy instead. So that costs nothing in a cache with room.
+
+**Test.** `d118_a_full_cache_*` in the cache's tests, which failed before.

@@ -40,3 +40,14 @@ A machine that waits for the hub [commits each transaction](../waiting-in-one-pl
 **Cost.** A sync each time that a log starts, and with `synchronous=OFF` a version.
 
 **Left.** If the name already shows a colleague's version, the last save's content is not at hand. The commits of that second are then lost, and their author is told.
+
+## A colleague's version at the name
+
+**Fix.** A database's draft now remembers its last save that the hub has, from its first lock and from each verdict. A start applies the log to that, and the result is the side of a conflict.
+Holding the staged snapshot instead would have kept its bytes on the disk for as long as the connection is open.
+
+**A tester then found** that the last connection removes the log before it unlocks, and a crash between the two lost the commits (Z103). The database is now saved before that unlink.
+
+**Test.** `u15_logged_commits_are_a_side_*` and `crashes::z103_*`, which failed before. `u15_a_desks_clean_stop_*` covers what the first fix left untested.
+
+**Cost.** A database's row is written once more for each commit while it has a log. With `synchronous=OFF` its last close saves a moment earlier.

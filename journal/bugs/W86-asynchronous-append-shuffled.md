@@ -37,3 +37,17 @@ The mount now remembers where the kernel may take a draft to end: its length bef
 A second writer alone no longer counts, as both share one inode. `w86_so_it_is_by_aio_*` was a known bug's test, and `w86_so_it_is_where_*` now tries AIO too.
 
 **Left.** At the very offset where the kernel ends the file, the request is that of a true append. The end is not known at all after a failed write, in a file that was growing, or once a shared draft has been emptied, moved on or handed over. Refusing there would fail true appends under Yama.
+
+## The kernel's end is followed
+
+Those states no longer leave the end unknown. Each append shows where the kernel has it, a failed write adds one candidate, and another writer's write moves the candidates on. `ftruncate` needs none, as its reply tells the kernel.
+After a lock has moved a log to a longer version, the mount tells the kernel the new end, by storing the last byte in its cache. So even the former end is refused.
+
+**Wrong guess.** A store of no bytes would have spared reading that byte, but by our reading of Linux it sets no size. It was not tried.
+
+**Test.** `w86_so_it_is_by_aio_once_a_second_*`, `*_at_the_very_end_*` and `*_after_a_write_has_failed`, which failed before. `w86_appends_by_aio_land_*` checks that true appends still do.
+
+**Cost.** Such a lock reads the file's last block. Each append takes three more locks in memory.
+
+**Left.** A call at the very offset where the kernel wrongly ends the file is the request of a true append. With a second writer, one may be on its way as the file moves, so that offset stays open until the next append (`known_bug_w86_*`).
+Nor can Linux be told of a shorter file. After a crash, a failed synchronous write or in a file that was growing, the first append may be anywhere.

@@ -39,3 +39,12 @@ The last two come from reading. We did not trace the one run in six that failed 
 **Test.** `full_machine::window::w87_so_does_one_on_a_disk_*`. Its first two forms passed on release 1: it needs a slow link, and failed only with a larger disk and a file that had content.
 
 **Cost.** A `statvfs` for each write-back, and five seconds before a disk that is really full refuses one.
+
+## Tracing the rest
+
+The mapped edit's failure did not repeat: release 1 and the build after it each passed 12 of 12 runs with small pages, on a machine with four times more work than cores.
+We then delayed each deletion of a spool, by one to twelve seconds. The mapped edit still passed, since its spools are small and are deleted at once. So that guess was wrong, and the one failure is still untraced.
+
+But the delay failed the plain write that makes the file, with ENOSPC, in both builds. A spool of over 16 MiB left the count when its thread began, so nothing seemed left to free. The window now waits while any spool is being deleted.
+
+**Test.** `window::w87_a_write_waits_*`, which failed before.

@@ -14,3 +14,9 @@ But it broke one-order, which says that no file changes while its conflict is op
 **Test.** `growing::a_recording_is_followed_through_renames_by_either_side`, and `known_bug_y3_*` for what is left.
 
 **Cost.** `rm -r` fails on a folder in which a colleague is recording.
+
+## At the hub
+
+No conflict is made. A deletion of an earlier checkpoint leaves the recording alone, and a checkpoint on what was deleted brings it back. Whoever deleted it is told. A recording that never grows again stays deleted.
+
+**Test.** `recordings::y3_*` in the ledger's rules and `growing::y3_*`, which failed before. The simulator's `recording` keeps every promise in its quick seeds, with no change to a checker.

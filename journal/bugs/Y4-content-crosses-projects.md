@@ -14,7 +14,7 @@ a project that takes another's name, and attributes that follow a file. Taking a
 The fix itself had two faults. A stand-in's own new folder could not be renamed (Z67). And a writer whose saves had gone to a stand-in conflicted with itself once it heard of the move (Z68), so the hub now remembers the base that it set out from.
 A third was that a conflict with only one side could be made in a file that stayed in the trash, if a deleted placeholder had last had the name.
 
-**Left.** The tester also saw a file that was written and renamed offline keep both names after such a move, as in release 1. That has not been traced.
+**No fault of a move.** The tester also saw a file that was written and renamed offline keep both names. It does so with no move too: the mount had stopped within two seconds of a rename by a running program, which may be the first step of a save. So the file was put back, and `rushes status` said so.
 
 **Test.** `leaks::y4_*`, `leaks::z*` and `leaks::random` in the ledger's tests, and `crossing::y4_*` in the drive's.
 

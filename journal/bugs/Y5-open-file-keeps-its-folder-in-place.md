@@ -14,6 +14,6 @@ If the hub cannot be asked, it takes no new names. Colleagues are never shown it
 **Wrong guess.** New names could wait for the hub's answer. But a call by the old path would then go on in the new project, which is A42 again.
 So for those few round trips they are taken, and the hub keeps them in the project that their path was in.
 
-**Left.** A folder that is kept because two moves would close a loop still hides its name until the queued move is decided. Giving that up hid the author's own save (`own_view::v2_*`).
+**Loops.** A folder that is kept because two moves would close a loop gives up its name too (`y5_nor_does_one_*`, which failed before). Its author's save then shows under the spare name, which `own_view::v2_a_refused_*` now expects.
 
 **Cost.** A question and a listing for each level of the new path that was not listed.

@@ -15,4 +15,4 @@ and a restore brings it back at its old path if the folder's new project has oth
 
 **Cost.** Listing the trash reads each file's way up once more.
 
-**Left.** Retention, usage and purges still go by the folder's present project (Z69, `keeping::known_bug_z69_*`). No attempt was made: a purge erases by walking its folders, so such files would need a new parent first.
+**Left.** Usage still goes by the folder's present project. For retention and purges, see [Z69](Z69-trash-went-with-the-wrong-purge.md).
