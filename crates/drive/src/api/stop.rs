@@ -62,6 +62,8 @@ pub enum Errno {
     Forbidden = libc::EACCES,
     /// Another machine holds the lock.
     Locked = libc::EAGAIN,
+    /// Its holder is waiting for one of the caller's.
+    Deadlock = libc::EDEADLK,
     /// A lock on a version that has been superseded.
     Stale = libc::ESTALE,
     /// Offline, and the folder was never visited.

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, NameClaim, OpId, Outcome, Place, Position, Refusal, SaveKind,
-    Spot, Submission, Verdict,
+    Base, Change, FileId, LockMode, LockWait, NameClaim, OpId, Outcome, Place, Position, Refusal,
+    SaveKind, Spot, Submission, Verdict,
 };
 use rushes_programs::{Basis, Guarded, Mark, Part, Shown};
 
@@ -57,6 +57,7 @@ pub(crate) struct Locks {
     lingering: BTreeMap<NodeId, Duration>,
     owed: Owed,
     office: office::Office,
+    turns: turns::Turns,
     inheritance: Inheritance,
     next_renewal: Option<Duration>,
     /// The last one, and when it was made.
@@ -101,6 +102,8 @@ struct Lock {
     takers: Vec<ProcessId>,
     /// A SQLite connection has taken it.
     is_sqlites: bool,
+    /// Who the last request was made for, if a program is waiting for it.
+    wait: Option<Box<LockWait>>,
     /// It is of this name, and of no file.
     name: Option<Place>,
     /// It stands in for this lock file.
@@ -159,14 +162,22 @@ impl Locks {
     /// Adds what the hub must know of each lock besides its id.
     pub fn describe(&self, batch: &mut [Submission]) {
         for Submission {
-            operation, carries_lock, reclaims_lock, locks_name, claims_name, ..
+            operation,
+            carries_lock,
+            reclaims_lock,
+            locks_name,
+            claims_name,
+            waits,
+            ..
         } in batch
         {
+            *reclaims_lock = self.owed.remade.contains(&operation.id);
             if let Change::Lock { file, .. } = &operation.change
                 && let Some(lock) = self.files.get(file)
             {
                 *carries_lock = lock.carrying == Some(operation.id);
                 *reclaims_lock = self.is_reclaiming(*file);
+                *waits = lock.wait.clone().filter(|_| lock.asking == Some(operation.id));
                 locks_name.clone_from(&lock.name);
                 claims_name.clone_from(&lock.claim);
             }
@@ -229,6 +240,7 @@ impl Drive {
         mode: LockMode,
         takers: Vec<ProcessId>,
     ) -> Result<(), Stop> {
+        let asker = self.locks.turns.asker.take();
         // Two machines that each kept a shared lock would wait for each other.
         if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
             self.unlock(now, node);
@@ -252,7 +264,9 @@ impl Drive {
             self.ask_office_for_file(now, &shown.place, shown.file)?;
         }
         if self.online && !shown.is_local {
-            self.lock_on_hub(now, &shown, mode)?;
+            let answer = self.lock_on_hub(now, &shown, mode);
+            self.note_asker(shown.file, asker, &answer);
+            answer?;
         }
         let is_on_hub = self.online && self.locks.is_held(shown.file);
         if !shown.is_local && !is_on_hub {
@@ -315,7 +329,7 @@ impl Drive {
         let mode = held.unwrap_or(mode).max(mode);
         let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
         let lock = self.locks.files.entry(file).or_default();
-        (lock.asking, lock.asked_at) = (Some(id), now.steady);
+        (lock.asking, lock.asked_at, lock.wait) = (Some(id), now.steady, None);
         self.locks.bind(node, file);
         id
     }
@@ -341,6 +355,7 @@ impl Drive {
         if let Some(turn) = self.queue.last_at(&spot).filter(|_| is_unknown) {
             return Err(self.wait_to_lock(self.queue.ops[&turn].id));
         }
+        self.locks.turns.await_promise(now, file)?;
         let id = self.ask_for_lock(now, node, file, mode, (!shown.is_folder()).then_some(version));
         self.locks.files.entry(file).or_default().carrying = is_carried.then_some(id);
         Err(Need::Decision(id).into())
@@ -607,6 +622,7 @@ impl Drive {
         let since = taken.min().copied().unwrap_or(self.queue.next_turn);
         let is_withheld = matches!(change, Change::Lock { .. })
             && self.locks.note_reclaims_outcome(now, *file, outcome);
+        verdict.inspect(|it| self.locks.turns.note_verdict(now, *file, it));
         let Some(lock) = self.locks.files.get_mut(file) else { return };
         lock.unlocking.take_if(|unlocking| *unlocking == id);
         if let (Some(Verdict::Done), Change::Lock { .. }) = (verdict, change) {
@@ -620,6 +636,10 @@ impl Drive {
                 }
                 Some(Verdict::Refused(why @ Refusal::Forbidden)) => {
                     lock.refusal = Some(Errno::Forbidden.because(why.to_string()))
+                }
+                Some(Verdict::Refused(Refusal::Promised)) => {}
+                Some(Verdict::Refused(why @ Refusal::Deadlock)) => {
+                    lock.refusal = Some(Errno::Deadlock.because(why.to_string()))
                 }
                 Some(Verdict::Refused(Refusal::NameTaken)) => lock.refusal = Some(exists()),
                 Some(Verdict::Refused(why)) => {

@@ -4,7 +4,7 @@
 //! the hub has, and it asks which of those changes are missing. The saves among them are queued
 //! under new names (`recovering`), in folders that are made again if need be (`folders`). Those whose
 //! blocks nobody has are looked for afterwards (`blockless`). Markers wait for them all (`missed`).
-//! None leaves its project (`strayed`). The bucket may also lack saves that the hub has (`setbacks`).
+//! Lock files are claimed again (`locks`). None leaves its project (`strayed`). The bucket may also lack saves that the hub has (`setbacks`).
 //!
 //! The question stays open on the disk until the one transaction that queues those saves and forgets
 //! their originals. From then on they are ordinary work, so neither a crash nor a second loss needs
@@ -12,6 +12,7 @@
 
 mod blockless;
 mod folders;
+mod locks;
 mod missed;
 mod recovering;
 pub(crate) mod remembered;
@@ -182,6 +183,7 @@ impl Drive {
         past.last_lost_number = past.last_lost_number.max(last_number);
         (past.may_show_lost, past.checked_setback) = (true, setbacks::UNCHECKED);
         past.owes_report = true;
+        self.remember_lock_files(now);
         self.doubt_empty_names();
         self.doubt_projects();
         self.tell(now, DrivePath::default(), NoticeKind::HistoryLost.to_string());

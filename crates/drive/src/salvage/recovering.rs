@@ -83,7 +83,7 @@ impl Drive {
         }
     }
 
-    fn queue_recovered(
+    pub(super) fn queue_recovered(
         &mut self,
         now: Now,
         file: FileId,
@@ -111,6 +111,10 @@ impl Drive {
         for Remembered { way, deed, .. } in missing.changes {
             let what = match &deed {
                 Deed::Save { .. } => continue,
+                Deed::Lock { attributes } => {
+                    self.claim_again(now, way, attributes.clone());
+                    continue;
+                }
                 Deed::Rename { from } => &format!("rename from {from}"),
                 Deed::Deletion => "deletion",
                 Deed::NewFolder => "creation",

@@ -77,6 +77,7 @@ pub(crate) enum Deed {
     Resolve,
     Reservation,
     Release,
+    Lock { attributes: Attributes },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -2,6 +2,7 @@ mod office;
 mod releases;
 mod removed;
 mod stalled;
+mod waiting;
 
 use std::time::Duration;
 

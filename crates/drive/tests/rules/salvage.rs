@@ -2,6 +2,7 @@
 //! lost, and none replaces anything.
 
 mod folders;
+mod locks;
 mod markers;
 mod naming;
 mod unanswered;

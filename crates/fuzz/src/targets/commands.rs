@@ -163,6 +163,7 @@ pub fn requests() -> Vec<Request> {
         is_unread: true,
         carries_lock: false,
         reclaims_lock: false,
+        waits: None,
         locks_name: None,
         claims_name: None,
         proof: rushes_ledger::Proof {

@@ -109,7 +109,13 @@ impl Service {
                 false => None,
             };
         let (grants, gives_back) = (self.replica.grants_locks(), self.replica.gives_locks_back());
+        let must_wait = |it: &Submission| {
+            let is_claim = matches!(&it.operation.change, Change::Put(put) if put.kind == ledger::SaveKind::Exclusive);
+            is_claim && !it.reclaims_lock && !grants && gives_back
+        };
         let hold = |it: &Submission| match is_afforded(it) {
+            // A lock file may have been lost too. Its call waits, as this hold has it sent again at once.
+            true if must_wait(it) => Some(Outcome::Held(Hold::Late)),
             true => hold_if_lock(it).filter(|_| !(grants || it.reclaims_lock && gives_back)),
             false => Some(Outcome::Held(Hold::BucketFull)),
         };

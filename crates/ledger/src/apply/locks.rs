@@ -3,6 +3,7 @@
 //! A file that the hub has yet to get is locked by its name, which binds any file there.
 
 mod claims;
+mod waiters;
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -16,8 +17,8 @@ use crate::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use crate::rows::{Rows, RowsMut, decode};
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, Author, FileId, LockMode, News, OpId, Place, Refusal, Tables, TablesMut,
-    Time, Verdict, keys,
+    Access, Audience, Author, FileId, LockMode, LockWait, News, OpId, Place, Refusal, Tables,
+    TablesMut, Time, Verdict, keys,
 };
 
 /// A waiter asks again several times in this.
@@ -57,18 +58,23 @@ pub(crate) fn lock_elsewhere(
     leases.iter().filter(|it| it.binds(asker, now)).map(|it| it.mode).max()
 }
 
-/// The asker's own lock on a file, if another machine has just been refused because of it.
+/// The asker's own lock on a file, if another machine has just been refused because of it, and should have it.
 pub(crate) fn wanted_lock(tables: &impl Tables, asker: &Caller, file: FileId) -> Option<LockMode> {
     let leases: Vec<Lease> = tables.row(&keys::lock(file))?;
     let own = leases.into_iter().find(|it| it.is_held_by(asker))?;
-    (tables.head().totals.time.since(own.wanted?) < WANTED_FOR).then_some(own.mode)
+    let is_wanted =
+        || own.wanted.is_some_and(|it| tables.head().totals.time.since(it) < WANTED_FOR);
+    waiters::is_turn_over(tables, asker.author.machine, file)
+        .unwrap_or_else(is_wanted)
+        .then_some(own.mode)
 }
 
 fn all_leases(tables: &impl Tables) -> Vec<(FileId, Vec<Lease>)> {
     let (first, last) = (keys::lock(FileId([0; 16])), keys::lock(FileId([u8::MAX; 16])));
     let mut rows = Vec::new();
     tables.scan(&first, &[&last[..], &[0]].concat(), &mut |key, row| {
-        rows.extend(key.last_chunk().map(|id| (FileId(*id), decode(row))));
+        let id = key.last_chunk().filter(|_| key.len() == first.len());
+        rows.extend(id.map(|id| (FileId(*id), decode(row))));
         ControlFlow::Continue(())
     });
     rows
@@ -117,13 +123,18 @@ impl<T: TablesMut> Step<'_, T> {
         file: FileId,
         mode: LockMode,
         base: Option<OpId>,
-        is_carried: bool,
+        (is_carried, wait): (bool, Option<&LockWait>),
     ) -> Result<Verdict, Refusal> {
         let entry = self.live(op.caller, file, access_for(mode))?.entry;
         // Those that it passes stay, so the next must wait for both.
         let is_carried = is_carried && entry.author.machine == op.caller.author.machine;
         let version = Some(entry.made_by);
-        self.require_no_rival(op, entry.id, mode, |it| !is_carried || it.version == version)?;
+        let rivalry =
+            self.require_no_rival(op, entry.id, mode, |it| !is_carried || it.version == version);
+        match wait {
+            Some(wait) => self.take_turn(op, (entry.id, mode), wait, rivalry)?,
+            None => rivalry?,
+        }
         let name = entry.place().spot().lock_id();
         self.require_no_rival(op, name, mode, |it| !is_carried && it.project.is_some())?;
         if base.is_some_and(|base| base != entry.made_by) {
@@ -192,6 +203,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (granted, wanted) = (Some(op.id), None);
         leases.push(Lease { holder, mode, until, granted, version, wanted, project, making: None });
         self.tables.put_row(&keys::lock(id), &leases);
+        self.move_line_on(id, Some(op.caller.author.machine));
         Verdict::Done
     }
 
@@ -230,6 +242,7 @@ impl<T: TablesMut> Step<'_, T> {
                 true => self.tables.delete(&keys::lock(id)),
                 false => self.tables.put_row(&keys::lock(id), &leases),
             }
+            self.move_line_on(id, None);
             self.announce(Audience::Project(project), News::Unlocked(id));
         }
     }

@@ -130,6 +130,10 @@ pub enum Refusal {
     ReservationEnded,
     #[error("it reached the hub too late, or after a later command; check, and repeat it")]
     Late,
+    #[error("its lock is about to go to a colleague who has waited longer")]
+    Promised,
+    #[error("its holder is waiting for a lock that this program has")]
+    Deadlock,
 }
 
 /// The sole right of one workstation to commit in a file or a folder tree.

@@ -98,6 +98,14 @@ impl Locks {
         self.if_held(node).map(|file| file.table.lock().all().to_vec()).unwrap_or_default()
     }
 
+    /// Every `fcntl` lock here, with its file.
+    pub(super) fn all_posix(&self) -> Vec<(NodeId, Lock)> {
+        let nodes = Vec::from_iter(self.held.lock().keys().copied());
+        let all =
+            nodes.into_iter().flat_map(|node| self.on(node).into_iter().map(move |it| (node, it)));
+        all.filter(|it| it.1.owner.family == Family::Posix).collect()
+    }
+
     pub(super) fn obstacles(&self, node: NodeId, wanted: &Lock) -> Vec<Lock> {
         let obstacles = |file: Arc<FileLocks>| file.table.lock().obstacles(wanted).collect();
         self.if_held(node).map(obstacles).unwrap_or_default()
@@ -188,7 +196,7 @@ impl Volume {
             self.save_under_lock(&handle).await?;
         }
         let file = self.locks.of_file(handle.node);
-        let (mut first_refused, mut _waiting) = (None, None);
+        let (mut first_refused, mut waiting) = (None, None);
         loop {
             let freed = file.freed.notified();
             let given_up = async {
@@ -197,8 +205,11 @@ impl Volume {
                     None => self.patience_ends(thread, handle.node).await,
                 }
             };
-            let attempt =
-                self.try_lock(&handle, &file, lock, interrupted.is_some(), given_up).await;
+            // Only a call that has had to wait is worth that search.
+            let holds =
+                waiting.as_ref().map(|_| self.locks.held_up_by(lock.owner)).unwrap_or_default();
+            let waits = interrupted.is_some().then_some(&holds[..]);
+            let attempt = self.try_lock(&handle, &file, lock, waits, given_up).await;
             if !matches!(attempt, Ok(Attempt::Granted)) {
                 self.locked(|locked| self.leave_if_unlocked(locked, handle.node, &file));
             }
@@ -230,7 +241,7 @@ impl Volume {
                 }
                 (_, None) => return Err(Errno::EAGAIN),
                 (_, Some(interrupted)) => {
-                    _waiting = Some(self.locks.begin_waiting(handle.node, lock)?);
+                    waiting = Some(self.locks.begin_waiting(handle.node, lock)?);
                     let is_remote = matches!(attempt, Attempt::HeldElsewhere);
                     tokio::select! {
                         () = freed => {}
@@ -344,7 +355,7 @@ impl Volume {
             return Ok(());
         };
         let attempt =
-            self.try_lock(&writer, &file, held, false, self.patience_ends(thread, node)).await;
+            self.try_lock(&writer, &file, held, None, self.patience_ends(thread, node)).await;
         self.locked(|locked| self.leave_if_unlocked(locked, node, &file));
         if matches!(attempt, Ok(Attempt::Granted)) { Ok(()) } else { Err(Errno::EAGAIN) }
     }
@@ -398,13 +409,14 @@ impl Volume {
         });
     }
 
-    /// Follow any outcome but a grant with [`Self::leave_if_unlocked`].
+    /// Follow any outcome but a grant with [`Self::leave_if_unlocked`]. `waits` is set if the call may block, to
+    /// the locks that cannot end meanwhile.
     async fn try_lock(
         &self,
         handle: &Handle,
         file: &Arc<FileLocks>,
         lock: Lock,
-        may_block: bool,
+        waits: Option<&[(NodeId, LockMode)]>,
         given_up: impl Future<Output = ()>,
     ) -> Result<Attempt> {
         if let Some(obstacle) = file.table.lock().obstacle(&lock) {
@@ -433,11 +445,11 @@ impl Volume {
         if file.table.lock().is_empty() {
             tokio::select! {
                 biased;
-                () = self.workstation.offer_lock(handle.node, may_block) => {}
+                () = self.workstation.offer_lock(handle.node, waits.is_some()) => {}
                 () = &mut given_up => return Err(Errno::EINTR),
             }
         }
-        let decide = |locked: &mut Locked| self.decide(locked, handle, file, lock, mode);
+        let decide = |locked: &mut Locked| self.decide(locked, handle, file, (lock, mode), waits);
         let mut decision = self.ask_until(&mut given_up, decide).await;
         while matches!(decision, Err(Errno::ESTALE)) && self.move_to_newest(handle).await {
             decision = self.ask_until(&mut given_up, decide).await;
@@ -464,8 +476,8 @@ impl Volume {
         locked: &mut Locked,
         handle: &Handle,
         file: &Arc<FileLocks>,
-        lock: Lock,
-        mode: LockMode,
+        (lock, mode): (Lock, LockMode),
+        waits: Option<&[(NodeId, LockMode)]>,
     ) -> Result<Attempt, Failure> {
         let is_downgrade = self.is_downgrade(handle.node, &lock);
         let mut table = file.table.lock();
@@ -487,6 +499,7 @@ impl Volume {
             locked.drive.note_takers(handle.node, takers);
         } else if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
             // Nobody else can reach a file that was unlinked here.
+            locked.drive.name_asker(waits.map(|_| lock.owner.id), waits.unwrap_or_default());
             let answer = locked.drive.lock_for(locked.now, handle.node, seen, mode, takers);
             // A turn that has begun must be able to end: SQLite locks again after its commit point.
             let is_mid_turn = locked.drive.is_locked_as(handle.node, mode)

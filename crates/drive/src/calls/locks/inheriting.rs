@@ -43,6 +43,7 @@ impl Drive {
             databases: _,
             // The kernel sends the calls that wait for these again.
             claims: _,
+            turns: _,
             // The mount has no lock on those, so the next process gives them back.
             lingering: _,
             // Each process meets its colleagues, and starts adrift.
@@ -92,6 +93,7 @@ impl Drive {
             claim: _,
             // It stays owed.
             is_presumed: _,
+            wait: _,
         } = self.locks.files.get(&file).filter(|_| !self.queue.stand_ins.contains_key(&file))?;
         let queued = |id: &Option<OpId>| Some(&self.queue.ops[&self.queue.turn_of((*id)?)?]);
         let (release, sharing) = (queued(unlocking), queued(sharing));

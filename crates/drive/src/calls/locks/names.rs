@@ -130,6 +130,9 @@ impl Drive {
         self.queue.hurry(|op| {
             op.ancestors.contains(&moved.file) || op.places().any(|it| it.spot() == from.spot())
         });
+        if !changes_project {
+            self.lease_name_first(now, step);
+        }
         Some(RenameClaim { step, node: moved.node, from, to, changes_project })
     }
 
@@ -156,11 +159,12 @@ impl Drive {
                 self.take_making_back(now, turn);
                 Some(Errno::Busy.because("its saves have yet to be stored; see `rushes status`"))
             }
-            _ => match self.await_name(now, to, *step) {
+            _ => match self.await_rename(now, to, *step) {
                 Err(Stop::Need(need)) => return Err(need.into()),
                 decided => decided.err(),
             },
         };
+        self.locks.turns.renames.remove(step);
         if self.shown_at(&to.spot()).is_some_and(|it| it.node == *node) {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! Locks that programs hold and the hub does not know of. They are asked for as soon as they can be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::{FileId, LockMode, OpId, Outcome, Verdict};
@@ -19,6 +19,8 @@ pub(super) struct Owed {
     /// The leases of theirs that the hub has lost, each with when it may next be asked for.
     pub lost: BTreeMap<FileId, Duration>,
     pub due: Option<Duration>,
+    /// The makings of the lock files that the hub has lost.
+    pub remade: BTreeSet<OpId>,
 }
 
 #[derive(Clone)]
@@ -67,6 +69,10 @@ impl Owed {
 }
 
 impl super::Locks {
+    pub(crate) fn note_reclaim(&mut self, making: OpId) {
+        self.owed.remade.insert(making);
+    }
+
     pub(super) fn is_reclaiming(&self, file: FileId) -> bool {
         self.owed.lost.contains_key(&file)
             && self.holders(file).any(|it| self.owed.cause(it).is_some())

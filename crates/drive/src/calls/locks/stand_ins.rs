@@ -2,6 +2,11 @@
 //!
 //! The lease lasts until the hub has every change at that name, and the saves beside it. So a lock
 //! file can be made again here, but passes to a colleague only once the bucket is back.
+//!
+//! A rename to a lock's name always takes such a lease first. If its answer were lost, and a colleague won the
+//! name in the office, nothing could take the rename back.
+
+use std::time::Duration;
 
 use rushes_ledger::limits::MAX_LISTED_IDS;
 use rushes_ledger::{Change, DrivePath, FileId, Hold, LockMode, NameClaim, OpId, Place};
@@ -11,7 +16,56 @@ use crate::calls::names::exists;
 use crate::state::queue::Turn;
 use crate::{Drive, Errno, Need, Now, Stop};
 
+/// A rename whose program has been killed goes after this, with or without its lease.
+const MAX_WAIT_FOR_LEASE: Duration = Duration::from_secs(60);
+
+/// How far a rename to a lock's name has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Renaming {
+    /// With the last request for its lease. That names itself as the making, so that it can lapse, and
+    /// so that a refusal which is never heard does not decide the rename.
+    Unleased(OpId),
+    Leased,
+}
+
 impl Drive {
+    /// The rename is not sent until [`Self::await_rename`] has won the name for it.
+    pub(super) fn lease_name_first(&mut self, now: Now, rename: OpId) {
+        let Some(turn) = self.queue.turn_of(rename) else { return };
+        self.locks.turns.renames.entry(rename).or_insert(Renaming::Unleased(OpId::NONE));
+        self.queue.rewrite(turn, |op| {
+            let progress = &mut op.progress;
+            (progress.not_before, progress.delayed_at) =
+                (Some(now.steady + MAX_WAIT_FOR_LEASE), None);
+        });
+    }
+
+    /// As [`Self::await_name`].
+    pub(super) fn await_rename(&mut self, now: Now, to: &Place, rename: OpId) -> Result<(), Stop> {
+        self.keep_for_claim(now, to.folder);
+        let unsent = self.queue.turn_of(rename).filter(|it| self.queue.ops[it].progress.never_sent);
+        if let Some((turn, &Renaming::Unleased(request))) =
+            unsent.zip(self.locks.turns.renames.get(&rename))
+        {
+            self.lease_name_first(now, rename);
+            let answer = match self.online {
+                true => self.await_stand_in(now, to, turn, Some(request)),
+                false => self.confirm_with_office(now, to, turn).map(drop),
+            };
+            if self.online && matches!(answer, Err(Stop::Refused(_))) {
+                self.take_making_back(now, turn);
+            }
+            answer?;
+            self.locks.turns.renames.insert(rename, Renaming::Leased);
+            self.queue.hasten(turn);
+        }
+        // Nobody in the office can have been given the name.
+        if !self.online && self.locks.turns.renames.get(&rename) == Some(&Renaming::Leased) {
+            return Ok(());
+        }
+        self.await_name(now, to, rename).map(drop)
+    }
+
     /// Waits for the hub's word on the making of a lock's name. If that is still queued and may not
     /// stand, it is taken back. Returns the making to look for, which is another if it had to be made anew.
     pub(crate) fn await_name(
@@ -37,7 +91,7 @@ impl Drive {
         let answer = match cause.map(|it| &it.progress.hold) {
             Some(Some(Hold::Claimed)) => Err(exists()),
             Some(_) => Err(held()),
-            None => self.await_stand_in(now, place, turn),
+            None => self.await_stand_in(now, place, turn, None),
         };
         if let Err(Stop::Refused(_)) = answer {
             self.take_making_back(now, turn);
@@ -45,11 +99,19 @@ impl Drive {
         answer.map(|()| making)
     }
 
-    fn await_stand_in(&mut self, now: Now, at: &Place, turn: Turn) -> Result<(), Stop> {
-        let claim = self.name_claim(at, turn);
+    /// `request` is as in [`Renaming::Unleased`].
+    fn await_stand_in(
+        &mut self,
+        now: Now,
+        at: &Place,
+        turn: Turn,
+        request: Option<OpId>,
+    ) -> Result<(), Stop> {
+        let mut claim = self.name_claim(at, turn);
+        let rename = request.map(|it| std::mem::replace(&mut claim.making, it));
         let is_asked = |it: &Lock| it.claim.as_ref().is_some_and(|it| it.making == claim.making);
         let Some(lock) = self.locks.files.get_mut(&claim.id()).filter(|it| is_asked(it)) else {
-            return Err(self.ask_for_stand_in(now, at, claim).into());
+            return Err(self.ask_for_stand_in(now, at, claim, rename).into());
         };
         lock.refusal.take().map_or(Ok(()), Err)?;
         let grant = lock.granted_by;
@@ -80,10 +142,20 @@ impl Drive {
         NameClaim { making: self.queue.ops[&making].id, under, path: DrivePath(path), own }
     }
 
-    fn ask_for_stand_in(&mut self, now: Now, at: &Place, claim: NameClaim) -> Need {
+    fn ask_for_stand_in(
+        &mut self,
+        now: Now,
+        at: &Place,
+        mut claim: NameClaim,
+        rename: Option<OpId>,
+    ) -> Need {
         let (file, mode) = (claim.id(), LockMode::Exclusive);
         self.take_back_unlock(now, file, mode);
         let id = self.queue_request(now, file, Change::Lock { file, mode, base: None }, None);
+        if let Some(rename) = rename {
+            claim.making = id;
+            self.locks.turns.renames.insert(rename, Renaming::Unleased(id));
+        }
         let lock = self.locks.files.entry(file).or_default();
         (lock.asking, lock.asked_at, lock.granted_by) = (Some(id), now.steady, None);
         (lock.name, lock.claim, lock.refusal) = (Some(at.clone()), Some(claim.into()), None);

@@ -1,12 +1,13 @@
 //! Three desks take turns to add one to a number, while messages overtake each other, the hub comes
 //! and goes for each, and desks restart. A lock never has two holders, and no turn is lost or conflicts.
 //! With a slow hub, batches and their answers also take time, or outlast a cut, and no lock may be left.
-//! In an unsettled office, Bob also moves the file without its lock, desks pause, and their lists differ.
+//! In an unsettled office, desks pause and their lists differ, and Bob moves a `flock`ed file without its lock.
 //!
 //! `OFFICE_FIRST_SEED` and `OFFICE_SEEDS` choose other seeds, and more.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rushes_ledger::limits::lower_bounds_to;
 use rushes_ledger::{Command, Outcome, Position, Reply, Submission};
 
 use super::*;
@@ -42,12 +43,36 @@ enum Program {
     Holding(Caller, Option<Opened>),
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Kind {
+    #[default]
+    File,
+    Flock,
+    Folder,
+    /// A file that is renamed to the lock's name.
+    Rename,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Plan {
+    kind: Kind,
+    is_hub_slow: bool,
+    is_unsettled: bool,
+    /// Programs outlast their desks' restarts, with their `flock`s.
+    hands_over: bool,
+}
+
 struct Run {
     office: Office,
     rng: StdRng,
     uses_flock: bool,
     /// For a lock that is a folder, each desk's that has yet to be confirmed.
     folders: Option<[Option<Stat>; 3]>,
+    /// Likewise for a rename. Its source is there while the desk wants the lock.
+    renames: Option<[Option<RenameClaim>; 3]>,
+    hands_over: bool,
+    /// The holder's desk has restarted, and so it saves no more.
+    is_inherited: bool,
     programs: [Program; 3],
     is_online: [bool; 3],
     /// From, to, and what.
@@ -102,7 +127,7 @@ impl Run {
 
     fn unsettle(&mut self, desk: usize) {
         match self.rng.random_range(0..4) {
-            0 if matches!(self.programs[BOB], Program::Idle) => {
+            0 if self.uses_flock && matches!(self.programs[BOB], Program::Idle) => {
                 let (from, number) = (self.path_at(BOB), self.paths.len());
                 let bob = &mut self.office.desks[BOB];
                 let to = match self.rng.random() {
@@ -219,12 +244,17 @@ impl Run {
             Program::Idle => {
                 let Some(path) = self.path_at(desk) else { return };
                 let (caller, station) = (process(), &mut self.office.desks[desk]);
+                if self.renames.is_some() {
+                    station.write(&caller, &format!("p/claim-{}", NAMES[desk]), NAMES[desk]);
+                }
                 let opened =
                     self.uses_flock.then(|| station.open(&caller, &path, OpenFlags::default()));
                 opened.transpose().map_or(Program::Idle, |it| Program::Wanting(caller, it))
             }
             Program::Wanting(caller, opened) => self.try_lock(desk, caller, opened),
-            Program::Holding(caller, opened) if self.rng.random_ratio(1, 4) => {
+            Program::Holding(caller, opened)
+                if !self.is_inherited && self.rng.random_ratio(1, 4) =>
+            {
                 self.tell(desk, "saves");
                 self.edit_count += 1;
                 match &opened {
@@ -270,6 +300,31 @@ impl Run {
                     }
                 })
             })(),
+            None if let Some(renames) = &mut self.renames => {
+                let source = Name::new(format!("claim-{}", NAMES[desk])).unwrap();
+                let answer = (|| {
+                    if renames[desk].is_none() {
+                        station.drive.rename(
+                            now,
+                            &caller,
+                            (folder, &source),
+                            (folder, &name),
+                            false,
+                        )?;
+                        renames[desk] = station.drive.rename_claim(now, folder, &name);
+                    }
+                    renames[desk]
+                        .as_ref()
+                        .map_or(Ok(()), |it| station.drive.confirm_rename(now, it, true))
+                })();
+                renames[desk].take_if(|_| !matches!(answer, Err(Stop::Need(_))));
+                if let Err(Stop::Refused(_)) = answer {
+                    station
+                        .unlink_as(&caller, &format!("p/{source}"))
+                        .expect("a refused rename changes nothing");
+                }
+                answer
+            }
             None => station.drive.create(now, &caller, folder, &name, 0o644).map(|made| {
                 station.put(&made, if self.is_hub_slow { NAMES[desk] } else { "" });
                 station.close(&caller, &made);
@@ -277,7 +332,10 @@ impl Run {
         };
         self.tell(desk, format!("tries: {answer:?}"));
         match answer {
-            Ok(()) => Program::Holding(caller, opened),
+            Ok(()) => {
+                self.is_inherited = false;
+                Program::Holding(caller, opened)
+            }
             Err(Stop::Need(_)) => Program::Wanting(caller, opened),
             Err(Stop::Refused(_)) => {
                 opened.into_iter().for_each(|it| self.let_go(desk, &caller, Some(it)));
@@ -349,6 +407,7 @@ impl Run {
     /// A lock file outlasts it. One that its program never got would be left for a person to delete.
     fn restart(&mut self, desk: usize) {
         match (&self.programs[desk], self.uses_flock) {
+            (Program::Holding(..), true) if self.hands_over => {}
             (_, true) => self.programs[desk] = Program::Idle,
             (Program::Wanting(..), false) => return,
             _ => {}
@@ -363,7 +422,14 @@ impl Run {
             }
         }
         self.orphan_batches(desk);
-        self.office.restart(desk);
+        match &self.programs[desk] {
+            Program::Holding(_, Some(opened)) => {
+                self.office.desks[desk].hand_over(&[(opened.node, LockMode::Exclusive)]);
+                self.is_inherited = true;
+                self.office.introduce(desk, |_| Access::Editor);
+            }
+            _ => self.office.restart(desk),
+        }
         self.greet(desk);
     }
 
@@ -420,11 +486,7 @@ impl Run {
     }
 }
 
-fn take_turns(uses_flock: bool, uses_folder: bool, is_hub_slow: bool) {
-    take_turns_in(uses_flock, uses_folder, is_hub_slow, false);
-}
-
-fn take_turns_in(uses_flock: bool, uses_folder: bool, is_hub_slow: bool, is_unsettled: bool) {
+fn take_turns(Plan { kind, is_hub_slow, is_unsettled, hands_over }: Plan) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, seeds) = (number("OFFICE_FIRST_SEED", 0), number("OFFICE_SEEDS", SEEDS));
     let run = |seed| {
@@ -434,8 +496,11 @@ fn take_turns_in(uses_flock: bool, uses_folder: bool, is_hub_slow: bool, is_unse
         let mut run = Run {
             office,
             rng,
-            uses_flock,
-            folders: uses_folder.then(Default::default),
+            uses_flock: kind == Kind::Flock,
+            folders: (kind == Kind::Folder).then(Default::default),
+            renames: (kind == Kind::Rename).then(Default::default),
+            hands_over,
+            is_inherited: false,
             programs,
             is_online,
             messages,
@@ -456,30 +521,48 @@ fn take_turns_in(uses_flock: bool, uses_folder: bool, is_hub_slow: bool, is_unse
 
 #[test]
 fn desks_take_turns_under_a_lock_file() {
-    take_turns(false, false, false);
+    take_turns(Plan::default());
 }
 
 #[test]
 fn desks_take_turns_under_flock() {
-    take_turns(true, false, false);
+    take_turns(Plan { kind: Kind::Flock, ..Plan::default() });
 }
 
 #[test]
 fn desks_take_turns_under_a_lock_folder() {
-    take_turns(false, true, false);
+    take_turns(Plan { kind: Kind::Folder, ..Plan::default() });
 }
 
 #[test]
 fn w117_no_lock_file_is_left_or_conflicts_when_the_hub_is_slow() {
-    take_turns(false, false, true);
+    take_turns(Plan { is_hub_slow: true, ..Plan::default() });
 }
 
 #[test]
 fn w117_no_lock_folder_is_left_or_conflicts_when_the_hub_is_slow() {
-    take_turns(false, true, true);
+    take_turns(Plan { kind: Kind::Folder, is_hub_slow: true, ..Plan::default() });
 }
 
 #[test]
 fn y30_y31_desks_take_turns_under_flock_in_an_unsettled_office() {
-    take_turns_in(true, false, false, true);
+    take_turns(Plan { kind: Kind::Flock, is_unsettled: true, ..Plan::default() });
+}
+
+#[test]
+#[should_panic(expected = "Busy")]
+fn known_bug_w117_a_refused_rename_to_a_locks_name_changes_nothing_when_the_hub_is_slow() {
+    take_turns(Plan { kind: Kind::Rename, is_hub_slow: true, ..Plan::default() });
+}
+
+#[test]
+fn desks_take_turns_under_flock_across_restarts_with_everything_amiss() {
+    lower_bounds_to(2);
+    take_turns(Plan { kind: Kind::Flock, is_hub_slow: true, is_unsettled: true, hands_over: true });
+}
+
+#[test]
+fn desks_take_turns_under_a_lock_file_with_everything_amiss() {
+    lower_bounds_to(2);
+    take_turns(Plan { is_hub_slow: true, is_unsettled: true, ..Plan::default() });
 }

@@ -1,0 +1,27 @@
+//! Lock files that the hub has lost.
+
+use super::*;
+
+#[test]
+fn z148_a_lock_file_that_is_still_held_is_made_again_and_no_other() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/old.lck", "ann");
+    a.sync();
+    let backup = hub.back_up();
+    a.mkdir("p/new").unwrap();
+    for (lock, text) in [("p/bin.lck", ""), ("p/new/bin.lck", "ann"), ("p/over.lck", "")] {
+        a.write(&process(), lock, text);
+    }
+    a.unlink("p/over.lck").unwrap();
+    sync(&mut a, &mut b);
+    lose(&hub, &backup, [&mut a, &mut b]);
+    settle(&mut a, &mut b);
+
+    let locks = ["p/bin.lck", "p/new/bin.lck", "p/old.lck", "p/over.lck"];
+    assert_eq!(locks.map(|it| b.stat(it).is_ok()), [true, true, true, false]);
+    let told = notices(&a).into_iter().filter(|it| it.contains("was a lock that the hub lost"));
+    assert_eq!(told.count(), 2);
+    a.unlink("p/bin.lck").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((b.stat("p/bin.lck").is_ok(), hub.conflicts().len()), (false, 0));
+}
