@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Deletion, Located, OpId, Refusal, Time};
+use crate::{Deletion, FileId, Located, OpId, Refusal, Time};
 
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
@@ -52,12 +52,18 @@ pub fn gather_remainders(all: &mut Vec<Located>, restorable: &[Located], revived
 pub fn deleted_with(mut located: Located, mut all: Vec<Located>) -> Vec<Located> {
     let file = located.entry.id;
     date_old_deletions(&mut located, &mut all);
+    let began = first_removals(&located, &all);
     // Parents first, so that each file is judged by a folder that is coming back.
     all.sort_by_key(|inside| inside.path.0.len());
     let mut folders = BTreeMap::from([(file, located.deleted.clone())]);
     all.retain(|Located { entry, deleted, .. }| {
         let above = folders.get(&entry.parent).and_then(Option::as_ref);
-        let is_back = above.zip(deleted.as_ref()).is_some_and(|(above, it)| above.covers(it));
+        let is_back = above.zip(deleted.as_ref()).is_some_and(|(above, it)| {
+            let is_between = began.get(&entry.parent).is_some_and(|began| *began <= it.committed)
+                && it.author.machine == above.author.machine
+                && above.since.is_some_and(|since| since.incarnation != it.op.incarnation);
+            above.covers(it) || is_between
+        });
         if is_back && entry.is_folder() {
             folders.insert(entry.id, deleted.clone());
         }
@@ -71,6 +77,21 @@ pub fn deleted_with(mut located: Located, mut all: Vec<Located>) -> Vec<Located>
     all.sort_by_key(|inside| inside.path.0.len());
     all.insert(0, located);
     all
+}
+
+/// When each deletion that spans a restart began. Only that tells what went under a process in between.
+fn first_removals(top: &Located, below: &[Located]) -> BTreeMap<FileId, Time> {
+    let all = || below.iter().chain([top]).filter_map(|it| Some((&it.entry, it.deleted.as_ref()?)));
+    let spanning = all().filter(|it| it.1.spans_restart());
+    let spanning = BTreeMap::from_iter(spanning.map(|(entry, it)| (entry.id, it)));
+    let mut began = BTreeMap::new();
+    for (entry, own) in all() {
+        if spanning.get(&entry.parent).is_some_and(|it| it.covers(own)) {
+            let time: &mut Time = began.entry(entry.parent).or_insert(own.committed);
+            *time = own.committed.min(*time);
+        }
+    }
+    began
 }
 
 /// A part of a render must not come back as if it were whole. See [`crate::Query::Incomplete`].

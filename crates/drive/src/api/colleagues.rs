@@ -22,6 +22,9 @@ pub struct LockQuestion {
     pub(crate) may_share: bool,
     /// The asker has a reservation, or held the lock as it restarted.
     pub(crate) ignores_saves: bool,
+    /// A program held the lock as the asker restarted, and holds it still.
+    #[serde(default)]
+    pub(crate) is_inherited: bool,
     /// The guarded names at which it has unsent changes of its own. Two desks that both have would
     /// otherwise refuse each other.
     #[serde(default)]

@@ -3,12 +3,13 @@
 //! It leaves as [`HandoverEntry`]s, ahead of the [`crate::Writes`], and comes back as a [`Handover`]. It need
 //! not outlast a power cut, as no program does. A build must read its predecessors', so only add.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use rushes_format::FileRef;
+use rushes_format::{FileRef, MachineId};
 use rushes_ledger::{FileId, LockMode, OpId, Place, Run};
 use serde::{Deserialize, Serialize};
 
+use crate::changes::Untold;
 use crate::{NodeId, ProcessId};
 
 /// It must have them in safety when it returns.
@@ -27,6 +28,12 @@ pub enum HandoverEntry {
     Followed(FileId, Run, Option<(FileRef, FileId)>),
     /// The first step of a save, and the process that is being followed for it.
     Saver(OpId, Option<ProcessId>),
+    /// Whether a colleague is in reach.
+    InReach(MachineId, bool),
+    /// The first removal of a process's run in a folder, or in any folder that has none of its own.
+    Swept(Option<FileId>, ProcessId, Option<OpId>),
+    /// By its number.
+    Untold(u64, Option<Untold>),
 }
 
 /// A lease that the hub has granted, and has not been seen to end.
@@ -78,6 +85,11 @@ pub struct Handover {
     pub(crate) locks: BTreeMap<NodeId, CarriedLock>,
     pub(crate) followed: BTreeMap<(FileId, Run), (FileRef, FileId)>,
     pub savers: BTreeMap<OpId, ProcessId>,
+    pub(crate) in_reach: BTreeSet<MachineId>,
+    pub(crate) sweeps: BTreeMap<(Option<FileId>, ProcessId), OpId>,
+    pub(crate) untold: BTreeMap<u64, Untold>,
+    /// That has no entries at all.
+    pub is_release_1s: bool,
     /// No new node may be numbered as these are.
     pub(crate) spares_in_use: Vec<NodeId>,
     /// Files that a command had written and closed, while its shell still had them. No entry says so.
@@ -102,6 +114,10 @@ impl Handover {
             HandoverEntry::Locked(node, lock) => set(&mut self.locks, node, lock),
             HandoverEntry::Followed(file, run, it) => set(&mut self.followed, (file, run), it),
             HandoverEntry::Saver(step, process) => set(&mut self.savers, step, process),
+            HandoverEntry::InReach(colleague, true) => _ = self.in_reach.insert(colleague),
+            HandoverEntry::InReach(colleague, false) => _ = self.in_reach.remove(&colleague),
+            HandoverEntry::Swept(folder, by, since) => set(&mut self.sweeps, (folder, by), since),
+            HandoverEntry::Untold(number, change) => set(&mut self.untold, number, change),
         }
     }
 
@@ -124,6 +140,10 @@ impl Handover {
             locks,
             followed,
             savers,
+            in_reach,
+            sweeps,
+            untold,
+            is_release_1s: _,
             spares_in_use: _,
             left_by_commands: _,
         } = self;
@@ -133,6 +153,9 @@ impl Handover {
             .chain(locks.iter().map(|(node, it)| Locked(*node, Some(it.clone()))))
             .chain(followed.iter().map(|((file, run), it)| Followed(*file, *run, Some(*it))))
             .chain(savers.iter().map(|(step, process)| Saver(*step, Some(*process))))
+            .chain(in_reach.iter().map(|it| InReach(*it, true)))
+            .chain(sweeps.iter().map(|((folder, by), since)| Swept(*folder, *by, Some(*since))))
+            .chain(untold.iter().map(|(number, it)| Untold(*number, Some(it.clone()))))
     }
 
     /// In their order.

@@ -43,16 +43,19 @@ impl Drive {
     }
 
     pub(crate) fn hand_changes_over(&mut self) {
-        let entries = self.take_handover_entries();
+        let entries = self.take_handover_entries(false);
         if let Some(keep) = self.keep_handover.as_mut().filter(|_| !entries.is_empty()) {
             keep(entries);
         }
     }
 
-    fn take_handover_entries(&mut self) -> Vec<HandoverEntry> {
+    fn take_handover_entries(&mut self, all: bool) -> Vec<HandoverEntry> {
         let mut entries = Vec::new();
         self.nodes.take_changes(&mut entries);
         self.take_lock_changes(&mut entries);
+        self.take_office_changes(all, &mut entries);
+        self.sweeps.take_changes(all, &mut entries);
+        self.watching.untold.take_changes(all, &mut entries);
         entries.extend(self.followed.take_changed().into_iter().map(|it| {
             HandoverEntry::Followed(
                 it.file,
@@ -73,7 +76,7 @@ impl Drive {
         self.followed.touch_all();
         self.queue.savers.touch_all();
         let mut handover = Handover::default();
-        self.take_handover_entries().into_iter().for_each(|it| handover.apply(it));
+        self.take_handover_entries(true).into_iter().for_each(|it| handover.apply(it));
         handover
     }
 
@@ -86,6 +89,9 @@ impl Drive {
     pub fn take_over(&mut self, handover: &Handover) {
         self.take_nodes_over(handover);
         self.take_locks_over(handover);
+        self.take_office_over(handover);
+        self.sweeps.take_over(handover);
+        self.watching.untold.take_over(handover);
         handover.savers.iter().for_each(|(step, it)| _ = self.queue.savers.insert(*step, *it));
         let left = handover.left_by_commands.iter().filter_map(|it| self.drafts.of(*it).next());
         self.left_by_commands = left.map(|(id, _)| id).collect();

@@ -9,6 +9,7 @@ mod telling;
 mod tests;
 mod told;
 mod trees;
+mod untold;
 mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use rushes_ledger::{Attributes, DrivePath, Entry, Name, OpId};
 
 pub use self::backlog::Backlog;
 pub use self::trees::Line;
+pub use self::untold::Untold;
 pub(crate) use self::watching::Watching;
 use crate::{Content, NodeId, Stat};
 
@@ -35,7 +37,7 @@ pub struct Change<P, F> {
     pub former: Option<NodeId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum What<P> {
     Created,
     Saved,

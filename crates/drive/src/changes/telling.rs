@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rushes_ledger::{Entry, FileId, Name, Place};
 
-use super::{Change, Comparison, ShownChange, What, compare};
+use super::{Change, Comparison, ShownChange, Watching, What, compare};
 use crate::{Drive, Invalidation, NodeId, Stat, Task};
 
 /// Some names as they were before a step.
@@ -42,7 +42,17 @@ impl Drive {
         self.stat_at(&place.spot()).filter(|it| it.name == place.name)
     }
 
+    pub(super) fn note_untold(&mut self, changes: &[ShownChange]) {
+        let Watching { nodes, untold, .. } = &mut self.watching;
+        for change in changes {
+            let mut about =
+                change.places().map(|it| it.0).chain(change.former).chain([change.file.node]);
+            about.any(|it| nodes.contains(&it)).then(|| untold.add(change));
+        }
+    }
+
     fn tell_programs(&mut self, changes: Vec<ShownChange>) {
+        self.note_untold(&changes);
         let changes = changes.into_iter().map(|it| Invalidation::Changed(it.into()));
         self.tasks.extend(changes.map(Task::Invalidate));
     }
@@ -55,9 +65,23 @@ impl Drive {
         self.tell_trees_of_listing(folder);
     }
 
+    /// A folder that was made here has become this one, whose names were hidden, or under another node.
+    pub(crate) fn tell_of_merge(&mut self, folder: FileId) {
+        if self.watching.nodes.contains(&self.nodes.node(folder)) {
+            self.watching.folders.iter_mut().for_each(|it| _ = it.insert(folder));
+            let mut entries = Vec::from_iter(self.mirror.entries_in(folder));
+            entries.retain(|it| self.queue.last_at(&it.place().spot()).is_none());
+            entries.sort_by_key(|it| (it.committed, it.made_by));
+            self.tell_programs(self.as_created(entries));
+        }
+    }
+
     pub(super) fn shown_by_listing(&self, folder: FileId, since_ns: i64) -> Vec<ShownChange> {
-        let entries = self.brought_by_listing(folder, since_ns).into_iter();
-        let shown = entries.filter_map(|it| self.shown_exactly_at(&it.place()));
+        self.as_created(self.brought_by_listing(folder, since_ns))
+    }
+
+    fn as_created(&self, entries: Vec<&Entry>) -> Vec<ShownChange> {
+        let shown = entries.into_iter().filter_map(|it| self.shown_exactly_at(&it.place()));
         let created = |file: Stat| {
             let at = (file.parent, file.name.clone());
             Change { what: What::Created, at, file, former: None }

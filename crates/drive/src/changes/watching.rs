@@ -8,6 +8,7 @@ use rushes_ledger::{DrivePath, FileId, Name};
 
 use super::ShownChange;
 use super::trees::Trees;
+use super::untold::UntoldChanges;
 use crate::state::mirror::Freshness;
 use crate::{Drive, Need, NodeId, Now, Stop};
 
@@ -20,6 +21,9 @@ const STEP_FOLDERS: usize = 128;
 pub(crate) struct Watching {
     /// Those that programs watch. `None` until a mount has said.
     pub(super) folders: Option<BTreeSet<FileId>>,
+    /// The very files and folders that they watch.
+    pub(super) nodes: BTreeSet<NodeId>,
+    pub untold: UntoldChanges,
     pub(super) trees: Trees,
     /// Folders whose first listings are news: to programs, from when their watches may have begun.
     pub(super) owed_to_programs: BTreeMap<FileId, i64>,
@@ -56,6 +60,8 @@ impl Drive {
         }
         self.watching.owed_to_programs.retain(|it, _| folders.contains(it));
         self.watching.folders = Some(folders);
+        self.watching.nodes = all.keys().copied().collect();
+        self.note_untold(&untold);
         untold
     }
 

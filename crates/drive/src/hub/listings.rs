@@ -219,6 +219,7 @@ impl Drive {
     /// Programs have been using a folder that was made here, so it stays usable offline, though its
     /// first listing may never come. Online they wait for that only if others may have filled it.
     pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId, is_merged: bool) {
+        is_merged.then(|| self.tell_of_merge(folder));
         let is_empty = !is_merged && !self.mirror.listings.contains_key(&folder);
         if !self.mirror.listings.contains_key(&folder) {
             self.mirror.listings.insert(folder, Listing::default());

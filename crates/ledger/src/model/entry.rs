@@ -389,5 +389,11 @@ impl Deletion {
             first.incarnation == inner.op.incarnation && first.sequence <= inner.op.sequence
         };
         self.since.is_none_or(is_since)
+            || self.spans_restart() && inner.op.incarnation == self.op.incarnation
+    }
+
+    /// Whether its program had begun it under an earlier process of its mount.
+    pub(crate) fn spans_restart(&self) -> bool {
+        self.since.is_some_and(|it| it != OpId::NONE && it.incarnation != self.op.incarnation)
     }
 }

@@ -86,11 +86,27 @@ impl Echoes {
     }
 
     async fn next_watched(&self, workstation: &Workstation) -> ShownChange {
+        let mut told = 0;
         loop {
-            match workstation.with_drive(|drive, _| self.pop_watched(drive)) {
-                Some(change) => return change,
-                None => self.has_due.notified().await,
+            let (change, mark) =
+                workstation.with_drive(|it, _| (self.pop_watched(it), it.mark_of_changes()));
+            if let Some(change) = change {
+                return change;
             }
+            // Until the first look, even those that are watched wait among the doubtful.
+            if mark > told && !self.queues.lock().watched.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = self.has_due.notified() => continue,
+                    () = workstation.kernel_caught_up() => {}
+                }
+                if self.queues.lock().due.is_empty() {
+                    workstation.with_drive(|drive, _| drive.note_told(mark));
+                    told = mark;
+                }
+                continue;
+            }
+            self.has_due.notified().await;
         }
     }
 
@@ -114,7 +130,10 @@ impl Echoes {
 
 /// Changes are kept from this call on, and echoed while the future runs.
 pub(crate) fn start(volume: Arc<Volume>, mount_point: PathBuf) -> impl Future<Output = ()> {
-    volume.workstation.with_drive(|drive, now| drive.set_watched(now, &BTreeMap::new()));
+    volume.workstation.with_drive(|drive, now| {
+        drive.set_watched(now, &BTreeMap::new());
+        drive.untold_changes().into_iter().for_each(|it| volume.echoes.add(it));
+    });
     async move {
         tokio::join!(looking::run(volume.clone()), playing::Player::run(volume, mount_point));
     }

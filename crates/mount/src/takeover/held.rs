@@ -281,6 +281,7 @@ impl Held {
         let left = writers
             .filter(|it| matches!(it.writing, Writing::LeftByCommand | Writing::ChangedByShell));
         let mut handover = self.drive.clone();
+        handover.is_release_1s = self.terms.as_ref().is_some_and(|it| !it.has_handover);
         // Nothing says how those ended, so their steps are taken back.
         handover.savers.retain(|_, it| !has_ended(*it));
         handover.left_by_commands = left.map(|it| it.node).collect();

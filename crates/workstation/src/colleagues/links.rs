@@ -50,6 +50,8 @@ struct State {
     silent: BTreeSet<MachineId>,
     /// They have shown that the hub may lack their locks or saves.
     adrift: BTreeSet<MachineId>,
+    /// Those that the mount's last process had in reach, and when this one began.
+    former: Option<(BTreeSet<MachineId>, Instant)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -67,6 +69,13 @@ pub(super) enum Unanswered {
 }
 
 impl State {
+    /// Those that may be restarting along with this desk, as at an upgrade. Nothing else would show them,
+    /// or say that they are adrift.
+    fn restarting(&self) -> impl Iterator<Item = &MachineId> {
+        let is_recent = |it: &&(_, Instant)| it.1.elapsed() < RESTART_TICK * RESTART_TICKS;
+        self.former.iter().filter(is_recent).flat_map(|it| &it.0)
+    }
+
     fn note_roster(&mut self, before: &Roster, now: &Roster) -> bool {
         let gone = before.suspects().iter().filter_map(|id| before.member(*id));
         self.given_up.extend(gone.map(|it| (it.id, (it.address, Instant::now()))));
@@ -133,13 +142,20 @@ pub(super) fn in_reach(parts: &Parts) -> BTreeSet<MachineId> {
     list.desks.keys().copied().filter(|id| address_of(parts, *id).is_some()).collect()
 }
 
+pub(super) fn await_former_colleagues(parts: &Parts) {
+    let mut former = parts.local.peek(|drive| drive.former_colleagues());
+    former.remove(&parts.member.id);
+    parts.colleagues.links.state.lock().former = Some((former, Instant::now()));
+}
+
 /// It is reckoned under the drive's lock, so that no earlier reckoning can follow it.
 pub(super) fn tell_reach(parts: &Parts) {
     parts.local.with_drive(|drive, _| {
         let roster = parts.swarm.office().roster();
         let state = parts.colleagues.links.state.lock();
         let callers = state.callers.iter().filter(|(_, (_, at))| at.elapsed() < CALLER_MEMORY);
-        let heard = callers.map(|it| it.0).chain(state.given_up.keys()).copied();
+        let heard =
+            callers.map(|it| it.0).chain(state.given_up.keys()).chain(state.restarting()).copied();
         let all = roster.members().iter().map(|it| it.id).chain(heard).chain([parts.member.id]);
         drive.set_colleagues_in_reach(all.collect());
     });
@@ -223,7 +239,9 @@ async fn outlast_restart<T, F: Future<Output = Result<T, Unanswered>>>(
 /// Whether one that is down may answer in a moment. A mount that is stopped leaves the roster at once.
 fn is_awaited(parts: &Parts, colleague: MachineId) -> bool {
     let links = &parts.colleagues.links;
-    if parts.swarm.office().roster().member(colleague).is_none() {
+    if links.state.lock().restarting().any(|it| *it == colleague) {
+        return true;
+    } else if parts.swarm.office().roster().member(colleague).is_none() {
         return links.in_grace(colleague).is_some() && may_object(parts, colleague);
     }
     may_object(parts, colleague) && parts.swarm.silence().is_none()

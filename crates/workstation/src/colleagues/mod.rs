@@ -73,6 +73,7 @@ pub(crate) fn start(parts: &Arc<Parts>, door: &Door) {
     cards::tell_rights(parts, &parts.colleagues.list());
     // A question to this desk itself stands for all that it has yet to find: see `locks::ask`.
     parts.local.with_drive(|drive, _| drive.set_stranger(parts.member.id, true));
+    links::await_former_colleagues(parts);
     links::tell_reach(parts);
     door.open(parts);
     parts.spawn(list::follow(parts.clone()));

@@ -23,7 +23,10 @@ use rushes_programs::Shown;
 use self::attempts::{Attempts, Progress, Wanted};
 use crate::desks::OFFICE_NAME;
 use crate::state::queue::Turn;
-use crate::{Drive, Errno, LockAnswer, LockObjection, LockQuestion, Need, NodeId, Now, Stop, Task};
+use crate::{
+    Drive, Errno, Handover, HandoverEntry, LockAnswer, LockObjection, LockQuestion, Need, NodeId,
+    Now, Stop, Task,
+};
 
 #[derive(Default)]
 pub(super) struct Office {
@@ -33,6 +36,8 @@ pub(super) struct Office {
     claimants: BTreeMap<MachineId, (String, User)>,
     /// Those that are in reach, and of whose rights nothing is known yet.
     strangers: BTreeSet<MachineId>,
+    /// See [`Drive::former_colleagues`]. `None` if that did not say.
+    former: Option<BTreeSet<MachineId>>,
     attempts: Attempts,
     drift: Drift,
     /// Programs locked these exclusively under the last process, and colleagues have yet to be asked about them.
@@ -106,6 +111,39 @@ impl Drive {
 
     pub fn set_colleagues_in_reach(&mut self, in_reach: BTreeSet<MachineId>) {
         self.locks.office.attempts.set_in_reach(in_reach);
+    }
+
+    /// Those that the last process had in reach. Any may be restarting too, and so be slow to show.
+    pub fn former_colleagues(&self) -> BTreeSet<MachineId> {
+        let office = &self.locks.office;
+        office.former.clone().unwrap_or_else(|| office.colleagues.keys().copied().collect())
+    }
+
+    pub(crate) fn take_office_over(&mut self, handover: &Handover) {
+        self.locks.office.former = (!handover.is_release_1s).then(|| handover.in_reach.clone());
+    }
+
+    /// With `all`, as if every colleague in reach had only now come.
+    pub(crate) fn take_office_changes(&mut self, all: bool, entries: &mut Vec<HandoverEntry>) {
+        let Office {
+            attempts,
+            // The runtime says these again.
+            colleagues: _,
+            claimants: _,
+            strangers: _,
+            // Each process starts adrift, and doubts what the queue has asked the hub for.
+            drift: _,
+            lost_hub_at: _,
+            // The next has its own.
+            inherited: _,
+            former: _,
+            // At worst, a refusal is told once more.
+            last_refusal: _,
+        } = &mut self.locks.office;
+        let in_reach = &mut attempts.in_reach;
+        all.then(|| in_reach.touch_all());
+        let changed = in_reach.take_changed().into_iter();
+        entries.extend(changed.map(|it| HandoverEntry::InReach(it, in_reach.contains_key(&it))));
     }
 
     /// The colleague has greeted this desk, or has been met anew.
@@ -299,6 +337,7 @@ impl Drive {
             is_unconfirmed: making.is_some(),
             may_share,
             ignores_saves: is_inherited || self.has_reserved(now, place, file),
+            is_inherited,
             unsent: self.unsent_names(&guarded),
             moved: self.moved_among(&guarded),
             seen: (!self.online).then(|| self.seen_of(&guarded)),

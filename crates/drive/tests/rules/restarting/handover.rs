@@ -197,3 +197,81 @@ fn y27_a_rename_whose_program_goes_on_is_not_taken_back() {
     assert_eq!(a.names("p"), ["f.1"]);
     assert_eq!(a.drive.followed_savers(), [(step, logger.process)]);
 }
+
+#[test]
+fn y27_a_folder_that_was_deleted_across_restarts_comes_back_as_it_was() {
+    for restarts in 0..3 {
+        let ((hub, mut a, _b), rm) = (pair(), process());
+        a.mkdir("p/shot").unwrap();
+        ["old", "0", "1", "2"]
+            .iter()
+            .for_each(|it| a.write(&process(), &format!("p/shot/{it}"), it));
+        a.sync();
+        a.unlink("p/shot/old").unwrap();
+        a.sync();
+        a.hand_over(&[]);
+        for nth in 0..3 {
+            a.sync();
+            a.unlink_as(&rm, &format!("p/shot/{nth}")).unwrap();
+            (nth < restarts).then(|| a.hand_over(&[]));
+        }
+        let (folder, name) = (a.stat("p").unwrap().node, Name::new("shot").unwrap());
+        a.call(|drive, now| drive.remove_folder(now, &rm, folder, &name)).unwrap();
+        a.sync();
+        let trash = hub.everything().into_values().flatten().map(|it| it.0);
+        let (mut shot, inside): (Vec<_>, _) =
+            trash.filter(|it| it.deleted.is_some()).partition(|it| it.entry.is_folder());
+        let back = rushes_ledger::deleted_with(shot.remove(0), inside);
+        let mut names = Vec::from_iter(back.iter().map(|it| it.entry.name.to_string()));
+        names.sort();
+        assert_eq!(names, ["0", "1", "2", "shot"], "{restarts}");
+    }
+}
+
+fn watch(station: &mut Station, folder: &str) {
+    let node = station.stat(folder).unwrap().node;
+    station.drive.set_watched(station.now(), &[(node, i64::MAX)].into());
+}
+
+#[test]
+fn k12_what_watchers_have_yet_to_hear_is_handed_over() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.names("");
+    watch(&mut a, "p");
+    b.write(&process(), "p/heard", "1");
+    sync(&mut b, &mut a);
+    a.drive.note_told(a.drive.mark_of_changes());
+    b.write(&process(), "p/new", "2");
+    b.unlink("p/f").unwrap();
+    b.mkdir("unwatched").unwrap();
+    sync(&mut b, &mut a);
+    for _ in 0..2 {
+        a.hand_over(&[]);
+        let untold = a.drive.untold_changes().into_iter();
+        let untold = Vec::from_iter(untold.map(|it| format!("{:?} {}", it.what, it.at.1)));
+        assert_eq!(untold, ["Created new", "Deleted f"]);
+    }
+}
+
+#[test]
+fn z22_a_watcher_hears_of_the_files_that_a_merge_reveals() {
+    let (_hub, mut a, mut b) = pair();
+    a.mkdir("p/inbox").unwrap();
+    a.write(&process(), "p/inbox/old", "old");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    a.unlink("p/inbox/old").unwrap();
+    a.rmdir("p/inbox").unwrap();
+    let inbox = a.mkdir("p/inbox").unwrap().node;
+    a.write(&process(), "p/inbox/own", "own");
+    watch(&mut a, "p/inbox");
+    b.write(&process(), "p/inbox/clip", "new");
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    let heard = a.invalidations.iter().filter_map(|it| match it {
+        Invalidation::Changed(it) if it.at.0 == inbox => Some(format!("{:?} {}", it.what, it.at.1)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(heard), ["Created clip"]);
+}

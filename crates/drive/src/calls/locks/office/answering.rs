@@ -21,6 +21,10 @@ impl Drive {
         } else if !self.is_adrift() {
             return LockAnswer::NotAdrift;
         }
+        if question.is_inherited {
+            // So no program here gets the lock without asking it again, whatever the hub grants.
+            self.locks.office.attempts.handle_greeting(asker);
+        }
         let folder = self.folder_at_end_of(&question.way);
         let folder =
             folder.filter(|it| self.locks.office.is_editor(asker, self.contested_project(*it)));
@@ -51,11 +55,15 @@ impl Drive {
             self.give_name_up(now, &place, making);
         }
         let objection = match question.file {
-            Some(file) => self.holds_file(file, &lock.spot).then_some(LockObjection::Held),
+            Some(file) => {
+                let is_coming = !question.is_inherited && self.has_or_wants_lease(file, &lock.spot);
+                (is_coming || self.holds_file(file, &lock.spot)).then_some(LockObjection::Held)
+            }
             None => self.objection_to_name(&lock.spot, question),
         };
         // An online asker hears of it from the hub.
         let is_reserved = question.seen.is_some()
+            && !question.is_inherited
             && named.iter().chain(&own).any(|it| self.has_reserved(now, it, question.file));
         let objection = objection
             .or(is_reserved.then_some(LockObjection::Reserved))
@@ -97,22 +105,26 @@ impl Drive {
         })
     }
 
-    /// Or is asking the hub for it.
+    /// Whether a program has it exclusively.
     fn holds_file(&self, file: FileId, spot: &Spot) -> bool {
+        let own = self.place_here(file).and_then(|it| self.shown_at(&it.spot()));
+        let own = own.into_iter().chain(self.shown_as(self.nodes.node(file)));
+        let mut shown = own.filter(|it| it.file == file).chain(self.shown_at(spot));
+        shown.any(|it| !it.is_local && self.locks.exclusive.contains_key(&it.node))
+    }
+
+    /// An exclusive one.
+    fn has_or_wants_lease(&self, file: FileId, spot: &Spot) -> bool {
         let leased = [Some(file), Some(spot.lock_id()), self.shown_at(spot).map(|it| it.file)];
         let mut leases = leased.iter().flatten().filter_map(|it| self.locks.files.get(it));
         let is_exclusive = |turn| {
             let action = &self.queue.ops[&turn].action;
             matches!(action, Action::Request(Change::Lock { mode: LockMode::Exclusive, .. }))
         };
-        let own = self.place_here(file).and_then(|it| self.shown_at(&it.spot()));
-        let own = own.into_iter().chain(self.shown_as(self.nodes.node(file)));
-        let mut shown = own.filter(|it| it.file == file).chain(self.shown_at(spot));
-        shown.any(|it| !it.is_local && self.locks.exclusive.contains_key(&it.node))
-            || leases.any(|it| {
-                it.held == Some(LockMode::Exclusive)
-                    || it.asking.and_then(|id| self.queue.turn_of(id)).is_some_and(is_exclusive)
-            })
+        leases.any(|it| {
+            it.held == Some(LockMode::Exclusive)
+                || it.asking.and_then(|id| self.queue.turn_of(id)).is_some_and(is_exclusive)
+        })
     }
 
     /// A name is free only if the asker's lock file will meet no other at the hub.

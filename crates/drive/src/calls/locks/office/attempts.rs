@@ -9,6 +9,7 @@ use std::time::Duration;
 use rushes_format::MachineId;
 use rushes_ledger::{FileId, OpId, Place, Spot};
 
+use crate::state::tracked::Tracked;
 use crate::{LockAnswer, LockObjection, Need};
 
 /// By then the one that went first has the lock, or has been refused.
@@ -31,7 +32,7 @@ pub(super) struct Wanted {
 
 #[derive(Default)]
 pub(super) struct Attempts {
-    in_reach: BTreeSet<MachineId>,
+    pub in_reach: Tracked<MachineId, ()>,
     /// Those of them that may be adrift, each with the number from which its answers can say otherwise.
     unsure: BTreeMap<MachineId, u64>,
     /// Their refusals do not count.
@@ -83,17 +84,20 @@ impl Attempts {
     }
 
     pub fn set_in_reach(&mut self, now_in_reach: BTreeSet<MachineId>) {
-        let before = std::mem::replace(&mut self.in_reach, now_in_reach);
-        self.unsure.retain(|id, _| self.in_reach.contains(id));
-        Vec::from_iter(self.in_reach.difference(&before).copied())
-            .into_iter()
-            .for_each(|it| self.doubt(it));
+        let before = BTreeSet::from_iter(self.in_reach.keys().copied());
+        for gone in before.difference(&now_in_reach) {
+            self.in_reach.remove(gone);
+            self.unsure.remove(gone);
+        }
+        now_in_reach.difference(&before).for_each(|it| self.doubt(*it));
     }
 
     /// It may be adrift, whatever answer of its is on the way.
     pub fn doubt(&mut self, colleague: MachineId) {
         self.last_number += 1;
-        self.in_reach.insert(colleague);
+        if !self.in_reach.contains_key(&colleague) {
+            self.in_reach.insert(colleague, ());
+        }
         self.unsure.insert(colleague, self.last_number);
     }
 
@@ -110,7 +114,7 @@ impl Attempts {
     /// What was asked with the hub in mind is asked again.
     pub fn handle_offline(&mut self) {
         self.all.clear();
-        self.in_reach.clone().into_iter().for_each(|it| self.doubt(it));
+        self.in_reach.clone().into_keys().for_each(|it| self.doubt(it));
     }
 
     /// The hub decides again for the names that it had been asked for.

@@ -95,6 +95,48 @@ fn w121_a_lock_that_a_program_keeps_across_a_restart_is_never_free_in_between() 
 }
 
 #[test]
+fn z107_a_colleague_who_is_only_asking_the_hub_takes_no_inherited_lock_away() {
+    for has_lapsed in [false, true] {
+        let mut office = Office::new();
+        let node = office.flock(ANN, LockMode::Exclusive).unwrap().node;
+        office.desks[ANN].disconnect();
+        has_lapsed.then(|| office.hub.pass(Duration::from_secs(40)));
+        // He is adrift for an upload, and passes her over while she restarts.
+        office.desks[BOB].stall_uploads_from = 0;
+        office.desks[BOB].disconnect();
+        office.desks[BOB].write(&process(), "p/other", "unsent");
+        office.desks[BOB].connect();
+        let bobs = super::super::open(&mut office.desks[BOB], "p/bin.avb");
+        let lock = |drive: &mut Drive, now| {
+            drive.lock(now, bobs.node, Locker::Draft(bobs.draft), LockMode::Exclusive)
+        };
+        office.silent = Some(ANN);
+        while let (now, drive) = (office.desks[BOB].now(), &mut office.desks[BOB].drive)
+            && let Err(Stop::Need(Need::Colleagues { .. } | Need::Pause { .. })) = lock(drive, now)
+        {
+            office.carry_questions(BOB);
+        }
+        has_lapsed.then(|| office.desks[BOB].run());
+
+        office.silent = None;
+        office.desks[ANN].hand_over(&[(node, LockMode::Exclusive)]);
+        office.introduce(ANN, |_| Access::Editor);
+        office.call(ANN, |drive, now| drive.confirm_inherited_lock(now, node)).unwrap();
+        assert_eq!(office.call(BOB, lock), Err(Errno::Locked));
+    }
+}
+
+#[test]
+fn y22_a_successor_knows_who_may_be_restarting_too() {
+    let mut office = Office::cut();
+    office.desks[BOB].drive.set_colleagues_in_reach([id(ANN)].into());
+    office.desks[BOB].hand_over(&[]);
+    assert_eq!(office.desks[BOB].drive.former_colleagues(), [id(ANN)].into());
+    office.restart(BOB);
+    assert_eq!(office.desks[BOB].drive.former_colleagues(), [].into());
+}
+
+#[test]
 fn w122_a_bin_that_was_deleted_with_its_folder_stays_too() {
     let mut office = Office::new();
     office.desks[ANN].mkdir("p/reel").unwrap();
