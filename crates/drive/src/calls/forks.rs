@@ -78,8 +78,21 @@ impl Drive {
         if !self.settings.closes_wait {
             self.queue.rewrite(turn, |op| {
                 op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_DATA);
-                (op.progress.delayed_at, op.progress.awaits_data) = (None, true);
+                (op.progress.delayed_at, op.awaits_data) = (None, true);
             });
+        }
+    }
+
+    /// After a start, forks go on waiting for whatever becomes of their data's drafts.
+    pub(super) fn resume_forks(&mut self, now: Now) {
+        let held = self.queue.ops.iter().filter(|(_, op)| op.awaits_data);
+        let held = held.filter_map(|(turn, op)| Some((*turn, data_of(op.places().last()?)?)));
+        let held = Vec::from_iter(held);
+        held.iter().for_each(|(turn, _)| self.hold_fork(now, *turn));
+        for (_, data) in held {
+            if self.drafts.at(&data.spot()).next().is_none() {
+                self.release_fork(now, &data, None);
+            }
         }
     }
 
@@ -88,11 +101,9 @@ impl Drive {
             return Vec::new();
         };
         let turns = self.queue.index.names.all(&fork.spot());
-        let is_held = |it: &Turn| {
-            let progress = &self.queue.ops[it].progress;
-            progress.awaits_data && progress.never_sent
-        };
-        turns.filter(is_held).collect()
+        // One that has waited too long has been sent.
+        let is_held = |op: &Op| op.awaits_data && op.progress.not_before.is_some();
+        turns.filter(|it| is_held(&self.queue.ops[it])).collect()
     }
 
     /// With a `save` of the data, they follow that, and conflict if it does.
@@ -103,7 +114,7 @@ impl Drive {
             self.queue.index.names.all(&fork.spot()).all(|it| it < first || held.contains(&it));
         for turn in held {
             let Some(mut op) = self.queue.remove(turn) else { continue };
-            (op.progress.not_before, op.progress.awaits_data) = (None, false);
+            (op.progress.not_before, op.awaits_data) = (None, false);
             // Samba renames a new fork into place just after its data.
             if op.awaits_refill {
                 delay(&mut op, now);
@@ -138,7 +149,7 @@ impl Drive {
                 if let Some((id, base)) = op.put().map(|it| (op.id, it.base)) {
                     drive.judge_mut().note_unmarked(&spot, id, base);
                     drive.queue.rewrite(turn, |op| {
-                        (op.progress.not_before, op.progress.awaits_data) = (None, false);
+                        (op.progress.not_before, op.awaits_data) = (None, false);
                         if let Action::Put(put) = &mut op.action {
                             (put.kind, op.data_seen) = (Some(SaveKind::Unfinished), None);
                         }

@@ -272,3 +272,21 @@ fn o140_half_of_a_fork_is_no_version() {
     sync(&mut a, &mut b);
     assert_eq!(b.peek("p/._f"), "first");
 }
+
+#[test]
+fn z131_a_fork_waits_for_its_data_across_a_crash_or_a_restart() {
+    for is_crash in [true, false] {
+        let (hub, mut a, mut b, mac) = with_fork(Some("first"));
+        let data = a.open_empty(&mac, "p/f").unwrap();
+        a.put(&data, "mine");
+        a.write(&mac, "p/._f", "second");
+        if is_crash {
+            a.restart()
+        } else {
+            a.hand_over(&[])
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(["p/f", "p/._f"].map(|it| b.peek(it)), ["v1", "first"], "{is_crash}");
+        assert!(hub.conflicts().is_empty());
+    }
+}
