@@ -71,12 +71,15 @@ impl Volume {
         }
         let (node, shows) = self.inodes.lock().get(number).map(|it| (it.node, it.shows))?;
         let turn = self.follow_turn(|drive| drive.spot_of(node)).await;
-        let is_outdated = || {
-            let stat = self.workstation.with_drive(|drive, now| drive.stat(now, node));
-            matches!(shows, Shows::Version(_))
-                && stat.ok().as_ref().and_then(Shows::last_save) != Some(shows)
-        };
-        let must_retry = turn == Turn::Unsent || (turn == Turn::Followed && is_outdated());
+        if turn == Turn::Unchanged {
+            return Ok(());
+        }
+        let stat = self.workstation.with_drive(|drive, now| drive.stat(now, node)).ok();
+        let is_outdated = matches!(shows, Shows::Version(_))
+            && stat.as_ref().and_then(Shows::last_save) != Some(shows);
+        // Samba opens a resource fork by its name, and takes any error there for a lack of access.
+        let is_fork = stat.is_some_and(|it| it.name.forked().is_some());
+        let must_retry = !is_fork && (turn == Turn::Unsent || is_outdated);
         if must_retry && self.is_samba(sender).await { Err(Errno::EAGAIN) } else { Ok(()) }
     }
 

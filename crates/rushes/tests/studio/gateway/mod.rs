@@ -302,6 +302,23 @@ file.close(); file = open_as('bob', r'p\f', READ); print(file.end_of_file, file.
 }
 
 #[test]
+fn z132_a_resource_fork_can_be_opened_while_anothers_save_of_it_uploads() {
+    let (_studio, mut gateway, _b) = up();
+    gateway.add("bob", &["--all-projects"]).unwrap();
+    gateway.end(Signal::TERM).unwrap();
+    gateway.start(&["--", "--upload-limit=1mbit", "--lan-first=off"]).unwrap();
+    for person in ["ann", "bob"] {
+        wait_until("they can read", || gateway.ask(person, "rushes", "get p/f fetched").is_ok());
+    }
+    gateway.ask("ann", "rushes", "put fetched p/f:AFP_Resource").unwrap();
+    wait_until("Bob has it", || gateway.ask("bob", "rushes", "get p/f:AFP_Resource fork").is_ok());
+    let steps = r"import os; file = open_as('ann', r'p\f:AFP_Resource', READ | WRITE)
+for part in range(8): file.write(os.urandom(60000), 2 + part * 60000)
+file.close(); print(open_as('bob', r'p\f:AFP_Resource', READ).read(0, 2))";
+    assert_eq!(with_opens(&gateway, steps), "b'v1'\n");
+}
+
+#[test]
 fn a_colleagues_unsent_saves_are_shown_to_each_person_by_their_own_rights() {
     let (studio, gateway, b) = up();
     b.write("secret/f", "unreleased");
