@@ -259,3 +259,17 @@ fn y14_renaming_one_that_a_colleague_has_deleted_takes_no_later_twin() {
     c.sync();
     assert_eq!(["p/f", "p/g"].map(|it| c.peek(it)), ["same"; 2]);
 }
+
+#[test]
+fn y14_two_who_make_the_same_rename_make_no_twins() {
+    let ((hub, mut a, mut b), bob) = (pair_with_file(), process());
+    b.read(&bob, "p/f");
+    b.disconnect();
+    a.write(&process(), "p/g", "old");
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.sync();
+    b.rename(&bob, "p/f", "p/g").unwrap();
+    b.write(&bob, "p/g", "edited");
+    meet(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), a.peek("p/g")), (vec![], "edited".into()));
+}

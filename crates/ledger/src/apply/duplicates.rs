@@ -12,8 +12,8 @@ use super::folders::Site;
 use super::{Op, Step, Stop};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Attributes, Base, Case, FileId, Name, OpId, Place, Purpose, Put, Refusal, Rules, Seen,
-    TablesMut, Verdict, Version, VersionKind,
+    Access, Attributes, Base, Case, Change, FileId, Name, OpId, Place, Purpose, Put, Refusal,
+    Rules, Seen, TablesMut, Verdict, Version, VersionKind,
 };
 
 /// A file's next twin is a conflict.
@@ -40,7 +40,28 @@ impl<T: TablesMut> Step<'_, T> {
                 || (is_spelt_alike() && self.twins_of(entry).len() < MAX_TWINS))
     }
 
+    /// Two who make the same rename have one file between them, and either goes on from it.
+    pub(super) fn note_if_repeated_rename(&mut self, op: &Op, change: &Change) {
+        let from = match change {
+            _ if self.rules < Rules::Ninth || !op.may_be_duplicate => None,
+            Change::Put(put) => put.from.as_ref(),
+            Change::Move { from, .. } => Some(from),
+            _ => None,
+        };
+        let has_left = from.is_some_and(|from| {
+            self.source(from)
+                .is_none_or(|it| self.tables.version_made_by(&it, from.version).is_none())
+        });
+        self.traffic.iter_mut().for_each(|it| it.repeats_rename = has_left);
+    }
+
     pub(super) fn add_twin(&mut self, old: &Stored, item: Version) -> Verdict {
+        if self.repeats_rename() {
+            let mut stored = old.clone();
+            let item = self.record(&mut stored, Version { kind: VersionKind::Yielded, ..item });
+            self.store(Some(old), &stored);
+            return Verdict::Kept { file: old.entry.id, version: item.number };
+        }
         let (mut stored, mut twins) = (old.clone(), self.take_twins(&old.entry));
         twins.push(old.entry.made_by);
         twins.retain(|it| *it != item.op);

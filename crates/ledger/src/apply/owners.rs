@@ -44,14 +44,18 @@ struct Owners {
     /// The file in which it is current beside earlier twins, and those: see `duplicates`.
     #[serde(default)]
     twins: Option<(FileId, Vec<OpId>)>,
+    /// It is a side that its workstation made by changing this version, which stayed current.
+    #[serde(default)]
+    grew_from: Option<OpId>,
 }
 
 /// Rows are encoded by position, so only their last fields can be left out.
 impl Serialize for Owners {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let has_twins = self.twins.is_some();
+        let has_origin = self.grew_from.is_some();
+        let has_twins = self.twins.is_some() || has_origin;
         let has_number = self.is_numbered_by_hand || has_twins;
-        let count = 3 + usize::from(has_number) + usize::from(has_twins);
+        let count = 3 + usize::from(has_number) + usize::from(has_twins) + usize::from(has_origin);
         let mut row = serializer.serialize_struct("Owners", count)?;
         row.serialize_field("people", &self.people)?;
         row.serialize_field("is_deleted_untold", &self.is_deleted_untold)?;
@@ -61,6 +65,9 @@ impl Serialize for Owners {
         }
         if has_twins {
             row.serialize_field("twins", &self.twins)?;
+        }
+        if has_origin {
+            row.serialize_field("grew_from", &self.grew_from)?;
         }
         row.end()
     }
@@ -129,6 +136,8 @@ pub(super) struct Traffic {
     second_hand: Vec<OpId>,
     refills_own_move: bool,
     precedes_verdict: bool,
+    /// It renames a file that somebody else has already taken from that name.
+    pub repeats_rename: bool,
 }
 
 impl Traffic {
@@ -151,6 +160,10 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn is_second_hand(&self, version: OpId) -> bool {
         self.traffic.as_ref().is_some_and(|it| it.second_hand.contains(&version))
+    }
+
+    pub(super) fn repeats_rename(&self) -> bool {
+        self.traffic.as_ref().is_some_and(|it| it.repeats_rename)
     }
 
     pub(super) fn precedes_verdict(&self) -> bool {
@@ -245,7 +258,11 @@ impl<T: TablesMut> Step<'_, T> {
         let owners = self.owners_of(old.op, &old.author);
         // A side's author has been told of the conflict, and that one side would be chosen.
         let is_rejected = old.is_side && matches!(change, Change::Resolve { .. });
-        let has_heard = |it: &Person| is_rejected && it.machine == old.author.machine;
+        let spared = self.owners_who_lose_nothing(old, &owners);
+        let has_heard = |it: &Person| match it.machine == old.author.machine {
+            true => is_rejected,
+            false => spared.iter().any(|other| (other.machine, other.uid) == (it.machine, it.uid)),
+        };
         let other_than = |is_same: fn(Person, Person) -> bool| {
             let is_another = |it: &Person| senders(op, proof).any(|sender| !is_same(sender, *it));
             Vec::from_iter(
@@ -279,6 +296,14 @@ impl<T: TablesMut> Step<'_, T> {
                 self.tell_of_loss(op, sent, old, &owners, is_quiet);
             }
         }
+    }
+
+    /// Those of the version that the side `old` grew from, if that is still current.
+    fn owners_who_lose_nothing(&self, old: &Held, owners: &Owners) -> Vec<Person> {
+        let origin = owners.grew_from.filter(|_| old.is_side);
+        let file = origin.and_then(|_| self.tables.stored(old.file.id));
+        let file = file.filter(|it| it.is_live() && Some(it.entry.made_by) == origin);
+        file.map_or(Vec::new(), |it| self.owners_of(it.entry.made_by, &it.entry.author).people)
     }
 
     /// Whether it saves what the file held before `old`. Then no load shows that `old` was seen.
@@ -320,7 +345,11 @@ impl<T: TablesMut> Step<'_, T> {
         });
         let was_seen = proof.keeps.is_some_and(|it| proof.loaded.contains(&it));
         let kept = kept.unwrap_or_default().people.into_iter().map(|it| it.seen_if(was_seen));
+        let side = arrived.iter().find(|it| it.op == op.id && it.is_side);
+        let grew_from = side.map(|it| it.file.made_by).filter(|it| proof.keeps == Some(*it));
+        let grew_from = grew_from.filter(|_| self.rules >= Rules::Ninth);
         self.edit_owners(op.id, |owners| {
+            owners.grew_from = grew_from;
             owners.is_made_as_copy |= is_copy && owners.people.is_empty();
             owners.add(senders(op, proof).chain(kept));
         });

@@ -19,8 +19,7 @@ fn c1_c16_an_outdated_base_keeps_both_contents_even_if_the_bytes_came_back() {
 
 /// As `rsync --append-verify` does: it appends, finds the result wrong, and writes it all.
 #[test]
-#[should_panic(expected = "left == right")]
-fn known_bug_y21_the_owner_of_the_current_version_loses_nothing_with_a_side_that_added_to_it() {
+fn y21_the_owner_of_the_current_version_loses_nothing_with_a_side_that_added_to_it() {
     let (mut studio, v1) = with_file();
     let v2 = studio.commit(B, save_of(&v1, 2));
     let mut append = studio.submission(save_of(&v1, 3));
