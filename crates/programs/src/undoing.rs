@@ -434,6 +434,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is only told of")]
+    fn known_bug_k1_an_outdated_change_of_the_very_word_that_they_changed_conflicts() {
+        let shown = compare_lines(["a|wip|b", "a|done|b", "a|omit|b"], true);
+        assert!(shown >= Suspicion::Likely, "it is only told of");
+    }
+
+    #[test]
     fn k1_a_line_in_the_place_of_one_that_they_added_may_be_an_edit_of_it() {
         let long = "redo the grade on this before friday";
         for (bobs, anns, expected) in [

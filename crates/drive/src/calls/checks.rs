@@ -49,7 +49,12 @@ impl Drive {
     }
 
     /// For a change to the file at `place`, which an SMB client may have asked for by another name.
-    fn check_spelling(&mut self, now: Now, caller: &Caller, place: &Place) -> Result<(), Stop> {
+    pub(super) fn check_spelling(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+    ) -> Result<(), Stop> {
         if !self.judge().stands_in_for_twin(now, caller, place) {
             return Ok(());
         }

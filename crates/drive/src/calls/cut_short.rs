@@ -4,10 +4,10 @@
 //! never happened, so its author is told, and the file that it is named after keeps it as unfinished.
 
 use rushes_ledger::{Base, Name, OpId, Place, Purpose, SaveKind};
-use rushes_programs::{Attachment, Shown, spot_of};
+use rushes_programs::{Attachment, Draft, Shown, is_backup_place, spot_of};
 
 use crate::state::queue::{Action, Filling, Put};
-use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId, Saved};
+use crate::{Content, DraftId, Drive, Errno, HandleId, Now, ProcessId, Saved, Stop};
 
 impl Drive {
     pub(super) fn note_cut_short(&mut self, now: Now, id: DraftId, writer: ProcessId, cause: &str) {
@@ -16,6 +16,35 @@ impl Drive {
         if is_news && draft.live.written && (draft.is_growing || self.is_first_content(id)) {
             self.tell_cut_short(now, id, cause);
         }
+    }
+
+    /// Whether its writer was killed before the file had ever had content. After a crash, the mount
+    /// knows better which files were whole.
+    pub(super) fn is_half(draft: &Draft) -> bool {
+        let live = &draft.live;
+        live.killed.is_some_and(|it| it != ProcessId::default()) && !live.grew_from_content
+    }
+
+    /// Half of a new file takes no other's place, except as its own backup.
+    pub(super) fn check_whole(
+        &mut self,
+        now: Now,
+        source: &Shown,
+        to: &Place,
+        occupant: Option<&Shown>,
+    ) -> Result<(), Stop> {
+        let is_half = self.drafts.of(source.node).any(|(_, it)| Self::is_half(it))
+            || source.version().is_some_and(|it| self.judge().is_half(it));
+        let replaces = || match occupant {
+            Some(it) => it.has_content() && !it.is_local,
+            None => self.joinable(now, to).is_some(),
+        };
+        if !is_half || is_backup_place(to, &source.place) || !replaces() {
+            return Ok(());
+        }
+        let reason = "its program was cut short while writing it, so it may replace no other file; \
+                      copy it if it is whole";
+        self.refuse(now, &source.place, Some((Errno::Forbidden, reason.into())))
     }
 
     pub fn has_open_replacements(&self) -> bool {

@@ -157,3 +157,13 @@ fn y20_a_client_that_asks_for_a_missing_name_does_not_save_over_its_twin() {
     a.sync();
     assert_eq!(hub.history("p/a"), ["bob", "for a"]);
 }
+
+#[test]
+fn y20_nor_does_it_delete_or_rename_that() {
+    let ((_hub, mut a, mut b), client) = (sensitive_pair(), crate::clients::client(1));
+    b.write(&process(), "p/a", "bob");
+    sync(&mut b, &mut a);
+    a.look(&client, "p/A").unwrap_err();
+    assert_eq!(a.unlink_as(&client, "p/a"), Err(Errno::Forbidden));
+    assert_eq!(a.rename(&client, "p/a", "p/b"), Err(Errno::Forbidden));
+}

@@ -160,3 +160,16 @@ fn y19_an_editor_that_loads_its_own_save_is_no_installer() {
     sync(&mut a, &mut b);
     assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "two".into()));
 }
+
+/// As `pip install --target` does.
+#[test]
+#[should_panic(expected = "it conflicts")]
+fn known_bug_z125_an_installer_that_deletes_and_then_copies_takes_its_turn() {
+    let (hub, mut a, mut b) =
+        after_two_turns(Way::LastingName, |a| a.write(&process(), FILE, "one"));
+    let installer = process();
+    a.unlink_as(&installer, FILE).unwrap();
+    a.write(&installer, FILE, "three");
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts().is_empty(), "it conflicts");
+}

@@ -578,3 +578,23 @@ fn w33_its_user_is_told_if_a_crash_undoes_one_whose_close_was_in_doubt() {
     // A shell closes a duplicate before its command writes.
     assert_eq!(emptied_before_a_crash(Hold::Doubtful), ("v1".into(), true));
 }
+
+#[test]
+fn z25_half_of_a_killed_programs_new_file_is_renamed_over_no_other() {
+    for wait in ["open", "queued", "restarted"] {
+        let ((_hub, mut a, mut b), tool, mv) = (pair_with_file(), process(), process());
+        let opened = a.open_empty(&tool, "p/f.tmp").unwrap();
+        a.put(&opened, "half");
+        a.flush(&tool, &opened, true);
+        (wait != "open").then(|| a.release(&opened));
+        (wait == "restarted").then(|| (a.sync(), a.restart()));
+        assert_eq!(a.rename(&mv, "p/f.tmp", "p/f"), Err(Errno::Forbidden), "{wait}");
+        (wait == "open").then(|| a.release(&opened));
+        a.rename(&mv, "p/f.tmp", "p/kept").unwrap();
+        assert_eq!(a.rename(&mv, "p/kept", "p/f"), Err(Errno::Forbidden), "{wait}");
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), "v1");
+        a.write(&process(), "p/kept", "whole");
+        a.rename(&mv, "p/kept", "p/f").unwrap();
+    }
+}

@@ -9,7 +9,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Proof, Purpose, Seen, Spot}
 use super::bases::family;
 use crate::state::bases::Owner;
 use crate::state::drafts::{Basis, Part};
-use crate::state::loads::{Load, Share};
+use crate::state::loads::{HALF, Load, Share};
 use crate::state::party::Party;
 use crate::{BytesRead, Caller, DraftId, HandleId, Intent, Judge, LostUnread, Now, Reach, Reading};
 
@@ -106,6 +106,15 @@ impl Judge {
 
     pub fn was_overtaken(&self, spot: &Spot, version: OpId) -> bool {
         self.bases.get(spot, &[]).overtaken == Some(version)
+    }
+
+    /// It is what a program had written of a new file when it was cut short.
+    pub fn note_half(&mut self, version: OpId) {
+        self.loads.add(Load::peek(version, HALF));
+    }
+
+    pub fn is_half(&self, version: OpId) -> bool {
+        self.loads.of(version, HALF).next().is_some()
     }
 
     /// However little, by any of those users.

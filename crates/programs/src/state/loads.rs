@@ -15,6 +15,8 @@ use crate::ProcessId;
 /// Each version has its place in one of this many rows, which forgets its oldest load when it is full.
 const ROWS: u64 = 1 << 18;
 const MAX_LOADS_IN_ROW: usize = 16;
+/// No user has this id. Its load marks a version as half of a file, whatever name that goes to.
+pub(crate) const HALF: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Share {

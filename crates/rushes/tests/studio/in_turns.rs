@@ -196,3 +196,20 @@ fn c26_an_old_copy_that_is_put_back_is_never_silent() {
         assert_eq!(b.text(name), "v1\nbob\n");
     }
 }
+
+#[test]
+fn z71_git_checks_out_another_branch_after_its_status_has_read_a_colleagues_commit() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell(
+        "mkdir p; cd p; git init -qb main; git config user.name t; git config user.email t@example.com
+seq 100 > f; git add f; git commit -qm 0; git checkout -qb side; sed -i s/^90$/side/ f
+git commit -qam side; git checkout -q main",
+    );
+    converge(&a, &b);
+    b.shell("cd p; sed -i s/^10$/bob/ f; git commit -qam bob");
+    converge(&b, &a);
+    a.shell("cd p; git status -s; git checkout -q side");
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert!(b.text("p/f").contains("side"));
+}
