@@ -5,7 +5,7 @@ use std::time::Duration;
 use rushes_format::{BlockId, MachineId, Role};
 
 use crate::access::{member, members};
-use crate::limits::{MAX_HISTORY_SEARCH, MIN_RETENTION, RETENTION_NOTICE};
+use crate::limits::{MAX_HISTORY_SEARCH, MIN_RETENTION, RETENTION_NOTICE, bound};
 use crate::rows::Rows;
 use crate::tree::{Lineage, Stored, Tree};
 use crate::{
@@ -192,7 +192,8 @@ impl Appraiser {
             }
             (_, kind) if !kind.took_effect() => (version.committed, rule.versions),
             _ => {
-                let later = (version.number + 1..=file.history_length).take(MAX_HISTORY_SEARCH);
+                let later =
+                    (version.number + 1..=file.history_length).take(bound(MAX_HISTORY_SEARCH));
                 let mut later = later.filter_map(|number| tables.version(id, number));
                 let next = later.find(|it| it.kind.took_effect())?;
                 let trash =

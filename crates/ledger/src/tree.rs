@@ -7,7 +7,7 @@ use rushes_format::MachineId;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::limits::MAX_HISTORY_SEARCH;
+use crate::limits::{MAX_HISTORY_SEARCH, bound};
 use crate::rows::Rows;
 use crate::{Deletion, DrivePath, Entry, FileId, Name, OpId, Place, Tables, Version, keys};
 
@@ -195,7 +195,7 @@ pub trait Tree: Tables + Sized {
 
     /// From the newest item, as far back as any rule looks.
     fn history_backwards(&self, stored: &Stored) -> impl Iterator<Item = Version> {
-        let numbers = (1..=stored.history_length).rev().take(MAX_HISTORY_SEARCH);
+        let numbers = (1..=stored.history_length).rev().take(bound(MAX_HISTORY_SEARCH));
         numbers.filter_map(|number| self.version(stored.entry.id, number))
     }
 

@@ -16,7 +16,7 @@ pub mod terms;
 mod undoing;
 mod view;
 
-pub use backlog::forget_needless;
+pub use backlog::{forget_ended_threads, forget_needless};
 pub use intents::Invocation;
 pub use opens::*;
 pub use rules::bases::{Target, family};

@@ -20,29 +20,16 @@ pub trait StoredRows: Send + Sync {
 
     /// How many rows of each table that is read when needed are worth keeping in memory.
     fn cached_rows(&self) -> usize;
-
-    /// A bound on what one row holds. Past it the rules keep things elsewhere, which tests must reach.
-    fn bound(&self, usual: usize) -> usize {
-        usual
-    }
 }
 
 /// For tests and the simulator: a copy of a disk's rows, to last for one start.
 pub struct RowsInMemory {
     rows: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
-    max_bound: usize,
 }
 
 impl RowsInMemory {
     pub fn holding(rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Arc<dyn StoredRows> {
-        Self::with_bounds_up_to(usize::MAX, rows)
-    }
-
-    pub fn with_bounds_up_to(
-        max_bound: usize,
-        rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
-    ) -> Arc<dyn StoredRows> {
-        Arc::new(Self { rows: Mutex::new(rows.into_iter().collect()), max_bound })
+        Arc::new(Self { rows: Mutex::new(rows.into_iter().collect()) })
     }
 
     fn rows(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Vec<u8>>> {
@@ -74,10 +61,6 @@ impl StoredRows for RowsInMemory {
         let all = self.rows();
         let rows = all.range(from.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
         Ok(rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect())
-    }
-
-    fn bound(&self, usual: usize) -> usize {
-        usual.min(self.max_bound)
     }
 
     /// So few that every test reads rows back.

@@ -35,6 +35,9 @@ pub struct Arguments {
     // then wrong on purpose. Turn it on after changing a checker. See journal/planted-bugs.md.
     #[arg(long, conflicts_with = "scenario")]
     bug: Option<Bug>,
+    /// Lower every bound on what the rules remember, search or do at once to this
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+    max_bound: Option<u16>,
     /// How many seeds to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -72,6 +75,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 Some(bug) => format!("--bug {}", name_of(bug)),
                 None => format!("--scenario {scenario}"),
             };
+            let choice = arguments
+                .max_bound
+                .map_or(choice.clone(), |it| format!("{choice} --max-bound {it}"));
             anyhow::bail!(
                 "a promise was broken; see how with `rushes lab sim {choice} --seed {seed} --trace`"
             );
@@ -93,6 +99,7 @@ fn run_scenario(arguments: &Arguments, scenario: Scenario) -> anyhow::Result<Sum
             let trial = Trial {
                 bug: arguments.bug,
                 is_tracing: arguments.trace,
+                max_bound: arguments.max_bound.map_or(usize::MAX, usize::from),
                 ..Trial::new(scenario, seed)
             };
             let report = trial.run();

@@ -144,8 +144,13 @@ impl Drive {
         outcomes: impl IntoIterator<Item = (OpId, Outcome)>,
     ) {
         self.reach(position);
+        let is_too_old = position.index < self.mirror.trusted_from;
         for (id, outcome) in outcomes {
             let Some(turn) = self.queue.turn_of(id) else { continue };
+            if is_too_old {
+                self.handle_unanswered(now, [id]);
+                continue;
+            }
             if let Outcome::Decided { verdict, .. } = &outcome
                 && let Some(growth) =
                     self.queue.ops[&turn].put().and_then(|it| it.growth.as_deref().copied())

@@ -1,6 +1,7 @@
 //! A save's content can show that it is outdated, whatever its program has read.
 
 use rushes_format::FileRef;
+use rushes_ledger::limits::bound;
 use rushes_ledger::{
     Change, Cursor, Entry, Holding, Name, OpId, Purpose, SaveKind, Submission, Version,
 };
@@ -100,7 +101,7 @@ impl Drive {
             return Some(Precedents { suspicion: Suspicion::Return, theirs, earlier: Vec::new() });
         }
         let since_own = had.iter().position(|it| is_own(it)).map_or(had.len(), |at| at + 1);
-        let compared = &had[..since_own.min(MAX_COMPARED_VERSIONS)];
+        let compared = &had[..since_own.min(bound(MAX_COMPARED_VERSIONS))];
         let earlier =
             Vec::from_iter(compared.iter().filter_map(|it| Some((blocks(it)?, is_own(it)))));
         let is_cut_off = had.is_empty() && last.number > MAX_VERSIONS;

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
 use rushes_drive::{Drive, HandleId, Now, ProcessId, Stat, Touch};
 use rushes_programs::family;
+use rushes_programs::forget_ended_threads;
 use rushes_staging::Draft;
 
 use super::loading::Overwrite;
@@ -24,7 +25,6 @@ use crate::sqlite;
 use crate::stale_pages::edges;
 
 const CACHE_LINE_BYTES: usize = 64;
-const MAX_THREADS_PER_HANDLE: usize = 64;
 /// A look at a process can wait for the very read that has failed.
 const MAX_WAIT_FOR_READER: Duration = Duration::from_secs(2);
 
@@ -503,10 +503,7 @@ impl Writer {
         } else {
             process
         };
-        if threads.len() == MAX_THREADS_PER_HANDLE {
-            // The first is the opener's.
-            threads.remove(1);
-        }
+        forget_ended_threads(&mut threads, opener, process::has_ended);
         threads.push((thread, process));
         Some(process)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{FileId, NameKey};
 
 use crate::state::bases::{Departure, Memory, Owner, Record};
@@ -46,16 +47,16 @@ impl Judge {
     /// moving a name's bases would take long.
     pub fn urgent_pruning(&self) -> Option<Pruning> {
         let [new, kept] = self.bases.spills;
-        (new >= kept.max(MIN_SPILLS_TO_PRUNE))
+        (new >= kept.max(bound(MIN_SPILLS_TO_PRUNE)))
             .then(|| Pruning { is_only_of_spilled: true, ..Pruning::default() })
     }
 
     pub fn prune_bases(&mut self, now: Now, pruning: &mut Pruning) {
         self.bases.steps.observe(now);
-        let rows = if pruning.is_only_of_spilled { 0 } else { ROWS_PER_STEP };
+        let rows = if pruning.is_only_of_spilled { 0 } else { bound(ROWS_PER_STEP) };
         let names = self.bases.names.page(pruning.last_name.as_ref(), rows);
         let departed = self.departed_readers.page(pruning.last_departed.as_ref(), rows);
-        let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
+        let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), bound(ROWS_PER_STEP));
         let records = names.iter().flat_map(|(_, memory)| &memory.records);
         let records = records.chain(spilled.iter().map(|(_, record)| record));
         let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
@@ -134,7 +135,8 @@ impl Memory {
         let mut counts = BTreeMap::<_, usize>::new();
         let clients = self.records.iter().rev().filter(|it| it.owner.is_client());
         let earliest = clients.filter(|it| {
-            *counts.entry(it.uid).and_modify(|count| *count += 1).or_insert(1) > MAX_CLIENTS_AWAY
+            *counts.entry(it.uid).and_modify(|count| *count += 1).or_insert(1)
+                > bound(MAX_CLIENTS_AWAY)
         });
         earliest.copied().collect()
     }

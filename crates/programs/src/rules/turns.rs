@@ -1,6 +1,7 @@
 //! A program that reads a file under a lock, and then saves it, is taking its turn. What it writes may
 //! well undo the last turn, as a queue's worker or a flag's toggler does, and is no sign of an old copy.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Holding, OpId, Place, Proof, Spot};
 
 use super::bases::family;
@@ -19,7 +20,7 @@ impl Judge {
         if self.settings().is_lock(&place.name) {
             let (spot, script) = (place.spot(), caller.ancestors.first().copied());
             self.loads.lock_files.retain(|it| it.spot != spot);
-            self.loads.lock_files.truncate(MAX_LOCK_FILES - 1);
+            self.loads.lock_files.truncate(bound(MAX_LOCK_FILES) - 1);
             self.loads.lock_files.push_front(LockFile { spot, maker: caller.process, script });
         }
     }

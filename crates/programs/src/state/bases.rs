@@ -9,6 +9,7 @@ mod spilled;
 
 use std::sync::Arc;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, DrivePath, FileId, NameKey, OpId, Spot};
 use rushes_rows::{DiskTable, Row, StoredRows};
 use serde::{Deserialize, Serialize};
@@ -411,10 +412,6 @@ impl Bases {
         }
     }
 
-    pub fn bound(&self, usual: usize) -> usize {
-        self.disk.bound(usual)
-    }
-
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
         self.names.take_rows(out);
         self.spilled.take_rows(out);
@@ -447,7 +444,7 @@ impl Bases {
             self.spills[0] = self.spills[0].saturating_sub(was_spilled.into());
         }
         change(&mut memory);
-        let mut excess = memory.records.len().saturating_sub(self.bound(MAX_RECORDS_IN_ROW));
+        let mut excess = memory.records.len().saturating_sub(bound(MAX_RECORDS_IN_ROW));
         memory.has_spilled |= excess > 0;
         self.spills[0] += excess;
         let spilled_after = memory.meanwhile.as_ref().map(|it| it.count);
