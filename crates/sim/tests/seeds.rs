@@ -15,6 +15,14 @@ fn the_quick_seeds_keep_every_promise(scenario: Scenario) {
     }
 }
 
+/// See [`rushes_ledger::limits::bound`].
+fn tiny_bounds_keep_every_promise(scenario: Scenario) {
+    for seed in 0..QUICK_SEEDS / 5 {
+        let trial = Trial { max_bound: 2, ..Trial::new(scenario, seed) };
+        assert_eq!(trial.run().violation, None, "{scenario:?} {seed}, with --max-bound 2");
+    }
+}
+
 fn a_seed_replays_exactly(scenario: Scenario) {
     let reports = |_| (0..10).map(|seed| Trial::new(scenario, seed).run()).collect::<Vec<_>>();
     let [first, second] = [1, 2].map(reports);
@@ -45,6 +53,7 @@ fn for_each<T: ValueEnum + Copy + Send + 'static>(name: &str, test: fn(T)) -> Ve
 fn main() {
     let tests = [
         for_each("the_quick_seeds_keep_every_promise", the_quick_seeds_keep_every_promise),
+        for_each("tiny_bounds_keep_every_promise", tiny_bounds_keep_every_promise),
         for_each("a_seed_replays_exactly", a_seed_replays_exactly),
         for_each(
             "a_planted_bug_breaks_its_promise",

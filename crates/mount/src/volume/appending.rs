@@ -110,19 +110,19 @@ impl Volume {
         }
     }
 
-    /// Returns whether the handle now has a newer version.
-    pub(super) async fn move_to_newest(&self, handle: &Handle) -> bool {
+    /// Returns whether the handle now has a newer version. If it `looks_afresh`, what it has read does not count.
+    pub(super) async fn move_to_newest(&self, handle: &Handle, looks_afresh: bool) -> bool {
         let writer = handle.writer.as_ref().filter(|it| !it.has_written.load(Ordering::Relaxed));
         let Some(draft) = writer.map(|writer| &writer.draft) else { return false };
         self.await_closed_handles(handle).await;
         let has_moved = loop {
-            match self.move_unless_seen(handle, draft) {
+            match self.move_unless_seen(handle, draft, looks_afresh) {
                 Ok(has_moved) => break has_moved,
                 Err(need) => self.workstation.satisfy(need).await,
             }
         };
         if has_moved {
-            if writer.is_some_and(|it| it.only_appends) {
+            if looks_afresh || writer.is_some_and(|it| it.only_appends) {
                 self.tell_kernel_of_end(handle, draft).await;
             }
             self.kernel().drop_pages(handle.inode).await;
@@ -130,7 +130,12 @@ impl Volume {
         has_moved
     }
 
-    fn move_unless_seen(&self, handle: &Handle, draft: &OpenDraft) -> Result<bool, Need> {
+    fn move_unless_seen(
+        &self,
+        handle: &Handle,
+        draft: &OpenDraft,
+        looks_afresh: bool,
+    ) -> Result<bool, Need> {
         // So the drive has been told of every change, and none can come meanwhile.
         let _changing = draft.changing.lock();
         self.locked(|locked| {
@@ -144,6 +149,7 @@ impl Volume {
             };
             let is_unread = (self.handles.read().values())
                 .filter(|other| other.inode == handle.inode)
+                .filter(|other| !(looks_afresh && other.number == handle.number))
                 .all(|other| other.writer.as_ref().is_some_and(is_blind));
             if !is_unread {
                 return Ok(false);

@@ -1,6 +1,7 @@
 //! `fcntl` and `flock` locks. Within this machine they follow POSIX, in a [`LockTable`]. While
 //! the table holds any, the drive holds the whole file against other machines.
 
+mod connections;
 mod inheriting;
 
 use std::collections::{BTreeSet, HashMap};
@@ -56,6 +57,7 @@ pub(crate) struct Locks {
     /// Keeps a file's entry alive while its table is not empty.
     held: Mutex<HashMap<NodeId, Arc<FileLocks>>>,
     pub(super) waits: Waits,
+    refusals: connections::Refusals,
 }
 
 #[derive(Default)]
@@ -423,7 +425,7 @@ impl Volume {
             return Ok(Attempt::HeldHere(obstacle));
         }
         let is_connection = lock.is_within(sqlite::LOCK_BYTES);
-        handle.is_sqlites.fetch_or(is_connection, Ordering::Relaxed);
+        let is_new = !handle.is_sqlites.fetch_or(is_connection, Ordering::Relaxed);
         let may_write = is_connection && handle.writer.is_some();
         let has_shared_journal = is_connection
             && self.workstation.with_drive(|drive, _| drive.has_shared_journal(handle.node));
@@ -451,8 +453,17 @@ impl Volume {
         }
         let decide = |locked: &mut Locked| self.decide(locked, handle, file, (lock, mode), waits);
         let mut decision = self.ask_until(&mut given_up, decide).await;
-        while matches!(decision, Err(Errno::ESTALE)) && self.move_to_newest(handle).await {
+        let is_waiting = is_connection && (is_new || self.locks.refusals.is_waiting(handle));
+        let move_on =
+            async || match is_waiting && !has_shared_journal && file.table.lock().is_empty() {
+                true => self.move_connection(handle).await,
+                false => self.move_to_newest(handle, false).await,
+            };
+        while matches!(decision, Err(Errno::ESTALE)) && move_on().await {
             decision = self.ask_until(&mut given_up, decide).await;
+        }
+        if is_connection && matches!(decision, Err(Errno::EAGAIN)) {
+            self.locks.refusals.note(handle);
         }
         if let Some(refused_at) = refused_at.filter(|_| lock.exclusive) {
             *refused_at.lock() = matches!(decision, Err(Errno::EAGAIN)).then(Instant::now);

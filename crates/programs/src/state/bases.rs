@@ -386,7 +386,6 @@ impl Memory {
 pub(crate) struct Bases {
     pub names: DiskTable<b'B', FileId, NameKey, Memory>,
     pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
-    disk: Arc<dyn StoredRows>,
     /// How many rows it has got, and how many it kept, at its last pruning.
     pub spills: [usize; 2],
     /// Stored terms end that much earlier than they do by the wall clock.
@@ -405,7 +404,6 @@ impl Bases {
         Self {
             names,
             spilled,
-            disk: disk.clone(),
             spills: [0; 2],
             steps: ClockSteps::default(),
             first_reads: Vec::new(),

@@ -50,6 +50,49 @@ except OSError as error: print(errno.errorcode[error.errno], flush=True)";
 }
 
 #[test]
+fn w22_so_it_does_on_two_workstations() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f", "p/g"]);
+    let script = "import errno, fcntl, os, sys, time
+own, other, meeting = sys.argv[1:]
+own, other, mark = open('p/' + own, 'r+'), open('p/' + other, 'r+'), meeting + '/' + own
+fcntl.lockf(own, fcntl.LOCK_EX), open(mark, 'w')
+while len(os.listdir(meeting)) < 2: time.sleep(0.01)
+try: fcntl.lockf(other, fcntl.LOCK_EX), print('locked')
+except OSError as error: print(error.errno == errno.EDEADLK)";
+    let meeting = studio.scratch().join("meeting");
+    std::fs::create_dir(&meeting).unwrap();
+    let run = |desk: &Workstation, files| {
+        desk.shell(&format!("timeout 60 python3 -c \"{script}\" {files} {}", meeting.display()))
+    };
+    let mut found = std::thread::scope(|scope| {
+        [scope.spawn(|| run(&a, "f g")), scope.spawn(|| run(&b, "g f"))]
+            .map(|it| it.join().unwrap())
+    });
+    found.sort();
+    assert_eq!(found, ["True\n", "locked\n"]);
+}
+
+#[test]
+fn w62_a_connection_that_waits_for_a_colleagues_transaction_builds_on_it() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir -p p; sqlite3 p/db 'create table t(a)'");
+    converge(&a, &b);
+    let script = "import sqlite3, sys
+ann, bob = (sqlite3.connect(it, timeout=0, isolation_level=None) for it in sys.argv[1:])
+ann.execute('begin immediate'), ann.execute('insert into t values (zeroblob(50000))')
+try: bob.execute('insert into t values (2)'), print('two holders')
+except sqlite3.OperationalError: ann.execute('commit'), ann.close()
+bob.execute('pragma busy_timeout = 60000'), bob.execute('insert into t values (2)')
+print(bob.execute('select count(*) from t').fetchone()[0], *bob.execute('pragma integrity_check').fetchone())";
+    let paths = [&a, &b].map(|it| it.path("p/db").display().to_string()).join(" ");
+    assert_eq!(a.shell(&format!("python3 -c \"{script}\" {paths}")), "2 ok\n");
+    converge(&b, &a);
+    assert_eq!(a.shell("sqlite3 p/db 'select count(*) from t'"), "2\n");
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
 fn l9_asking_about_a_lock_finds_a_colleagues() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
