@@ -184,7 +184,6 @@ That is far more than the tenth that was the aim. It was not measured at that si
 ## What is left
 
 - A desk that starts lists every folder again, changed or not. Asking the hub which have changed, or giving an office's desks one encoded listing, should remove most of the hub's cost.
-- A rename to a lock's name that was given up at the cut can still reach the hub, and is then left there. Removing it would remove the renamed file.
 - A desk that has restarted since a guarded file's deletion committed, and has not listed that folder again, no longer knows that an offline asker has missed it.
 - **A save that has just committed can be in no cache of its office,** and then gives EIO while the bucket is away, at its author's desk too. That was seed 104, where the author itself lacked a block 0.6 s after saving.
   My guess above, that its keeper had not heard, is probably wrong: in a small office a failed search asks every machine. The author's copy is only a spare, and a full cache keeps an eighth of itself for those, which is 12 MiB in chaos.

@@ -23,3 +23,30 @@ Neither workstation can use it until that upload ends, so this was not kept. It 
 
 **Cost.** One query a second for a busy lock. While a colleague waits, a lock call waits for the saves in its folder, or 2.7 seconds with `LOCK_NB`. A refused lock writes one row at the hub.
 A store that hangs counts as failing only after about 30 seconds, so a call that may block can wait that long, once.
+
+## Turns among many, in release 2
+
+**Found by** an independent test of release 1. Among 80 desks, half had one turn in 20 s while one had 408. And three desks' SQLite failed 37 of 60 inserts.
+
+**Cause.** A freed lock went to whoever asked first, which was the nearest or the last holder. A connection that had waited was then outdated, and got "disk I/O error".
+
+**Fix.**
+
+- The hub keeps each file's waiters in order, and keeps a freed lock for the first for half a second. A call that must not block joins them at its second try.
+- Such a call is never refused for that alone. It waits to see who gets the lock, so a waiter that has given up costs time and no false EAGAIN.
+- The waiters share a second among them, so a busy holder's turn is shorter when more wait.
+- A connection that has never written moves to the newest version at its first lock, or if a colleague has refused this workstation that database in the last ten seconds.
+  SQLite then drops its cache, because the header has changed. If that has not, or the file is shorter, the connection gets its error as before.
+
+**Tests.** `locks::waiting::w62_*`, and `lock_waits::w62_a_connection_*`, which fails on the build before.
+
+**Figures.** These are single runs on an overloaded machine, with an optimised build before and an unoptimised one after.
+
+| | Before | After |
+|---|---|---|
+| Turns of 12 desks that append under `flock` for 15 s | Seven had 1, and the others 23 to 66 | Eleven had 2 to 5, and one 23 |
+| Inserts of three desks, each with a new connection | 22 of 60 | 60 of 60 |
+
+**A wrong guess.** Moving only the connection that had itself been refused left 4 of 60 failing. A colleague can commit between its reading the schema and its insert.
+
+**Cost.** A contested lock changes hands more often, and each change waits for a commit, so fewer turns fit in a second.

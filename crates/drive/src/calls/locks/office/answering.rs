@@ -133,10 +133,13 @@ impl Drive {
         let is_made_here = self.shown_at(spot).is_some_and(|it| {
             !it.is_local && (it.saved.is_none() || it.version() != committed.map(|it| it.made_by))
         });
-        // After a restart, one that has been deleted is still sent, as the hub may have had it.
+        // After a restart, one that has been deleted is still sent, as the hub may have had it. So is a rename.
         let is_yet_to_be_sent = self.queue.index.names.all(spot).any(|turn| {
             let op = &self.queue.ops[&turn];
-            let filled = op.filling().filter(|_| op.is_kind(SaveKind::Ordinary)).map(|it| it.0);
+            let filled = op
+                .filling()
+                .filter(|_| op.is_kind(SaveKind::Ordinary) || op.taken().is_some())
+                .map(|it| it.0);
             filled.or(op.placement().flatten()).is_some_and(|at| at.spot() == *spot)
                 && !self.queue.is_stuck(turn)
         });

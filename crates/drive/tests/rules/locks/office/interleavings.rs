@@ -550,8 +550,7 @@ fn y30_y31_desks_take_turns_under_flock_in_an_unsettled_office() {
 }
 
 #[test]
-#[should_panic(expected = "Busy")]
-fn known_bug_w117_a_refused_rename_to_a_locks_name_changes_nothing_when_the_hub_is_slow() {
+fn w117_a_refused_rename_to_a_locks_name_changes_nothing_when_the_hub_is_slow() {
     take_turns(Plan { kind: Kind::Rename, is_hub_slow: true, ..Plan::default() });
 }
 
