@@ -13,8 +13,11 @@ A rename to another project did not wait for other nodes to see it.
 
 ## A `close` that nobody would hear
 
-**Fix.** Such a `close` waits out any outage or hold, as a write-back does (`mount/src/volume/unheard.rs`). It is that of an exit with status 0, of an `execve`, of any call but `close` itself, such as `dup2`, or of a shell.
+**Fix.** Such a `close` waits out any outage or hold, as a write-back does (`mount/src/volume/unheard.rs`). It is that of an exit with status 0, of an `execve`, or of any call but `close` itself, such as `dup2`.
 A process that only inherited the file does not count, or every child of a farm's agent would wait. An ephemeral node first fetches what the save needs, through the outage too, since it saves nothing without that.
+
+**A shell's own `close`** waited too at first. Then `echo x > f && sync f` never ended in an outage, where the independent test of this very bug wants it to fail. So a shell gets EIO as before, and an ephemeral node refuses its opens to write once the 30 seconds are over.
+Sending the shell a signal would end the script, but also a farm's agent that is one.
 
 **Rejected.** Having every `close` wait would be simpler, but a program that can hear EIO is promised it after 30 seconds (K2). Killing the task would need a signal that Linux drops once an exit has begun.
 
@@ -22,13 +25,14 @@ A process that only inherited the file does not count, or every child of a farm'
 
 **Cost.** Up to three looks at `/proc` for each `close` of a writer, on machines that wait. An exit that waits cannot be killed, and ends only with the outage or the mount.
 
-**Left.** A program that calls `close` and ignores its error. A save that the hub refuses outright has no later chance, so only `sync FILE` tells a script of that.
+**Left.** A shell's output to a file that it opened earlier in the outage, or before it (`known_bug_y1_*`). A program that calls `close` and ignores its error. A save that the hub refuses outright has no later chance, so only `sync FILE` tells a script of that.
 
 ## What a tester then found
 
 | Id | Showed | Fix | Test |
 |---|---|---|---|
 | Z100 | A restart or a crash made a waiting unlock succeed, since the request came again and found nothing to do | A resent unlock vouches for its file, and one through a lost handle fails | `ephemeral::z100_*` |
+| None | `fsync` succeeded while the file's move to a backup's name, or its folder's rename, was queued | It vouches for those too | `vouching::y1_*` |
 | Z105 | With `all`, a rewound listing and `stat .` gave old answers | Both wait for news, and the kernel keeps no folder's attributes there but the root's | `waiting_for_hub::z105_*` |
 
 Each test failed before its fix. Z105 costs a request for each `stat` of a folder.

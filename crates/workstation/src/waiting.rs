@@ -236,6 +236,11 @@ impl Workstation {
         }
     }
 
+    /// Whether this machine is ephemeral, and the present outage has outlasted its calls' patience.
+    pub fn has_given_up_on_commits(&self) -> bool {
+        self.0.is_ephemeral() && !waits_for_commits(&self.0)
+    }
+
     /// For a call that tries again for as long as an outage lasts. Returns whether there is one.
     pub async fn sit_out_a_moment_of_outage(&self) -> bool {
         let is_out = !can_commit(&self.0) && !self.0.local.peek(Drive::is_revoked);

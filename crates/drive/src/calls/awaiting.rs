@@ -81,9 +81,22 @@ impl Drive {
             turns = self.changes_within(folder);
         }
         turns.extend(self.last_changes_of(now, node));
+        if let Subject::Content(_) | Subject::Names(_) = subject {
+            turns.extend(self.moves_that_lead_to(node));
+        }
         let ops = self.await_turns_of(turns);
         self.hasten_awaited(&ops);
         ops
+    }
+
+    /// Those that have given the node its path and may still be queued, as their calls did not wait, or failed.
+    fn moves_that_lead_to(&self, node: NodeId) -> Vec<Turn> {
+        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Vec::new() };
+        let (index, op) = (&self.queue.index, |turn: &Turn| &self.queue.ops[turn]);
+        let own = index.names.last(&shown.place.spot()).filter(|it| is_move_to_backup(op(it)));
+        let above = self.lineage(shown.place.folder).into_iter();
+        let above = above.filter_map(|it| index.placements.last(&it));
+        above.filter(|it| self.may_go_at_once(op(it))).chain(own).collect()
     }
 
     fn changes_within(&self, folder: FileId) -> Vec<Turn> {

@@ -63,3 +63,4 @@ mod traced;
 mod turns;
 mod unloaded;
 mod users;
+mod vouching;

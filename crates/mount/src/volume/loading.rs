@@ -43,7 +43,7 @@ impl Volume {
     pub(super) async fn identify_writer(&self, sender: Sender) -> Result<Arc<Caller>> {
         let caller = self.admit(sender).await?;
         if caller.process.pid != 0 {
-            return Ok(caller);
+            return self.admit_shell(&caller).map(|()| caller);
         }
         if let Some(errno) = lack_of_descriptors(sender) {
             return Err(errno);

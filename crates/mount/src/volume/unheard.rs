@@ -1,12 +1,12 @@
-//! A `close` whose error nobody would hear: that of a shell, of an exit, or of a call such as `dup2`.
+//! A `close` whose error nobody would hear: that of an exit, or of a call such as `dup2`.
 //!
 //! On a machine that waits for the hub, EIO would there pass for success. So it waits out any outage
-//! or hold.
+//! or hold. A shell's does not, since its script can ask with `sync`, and must come to an end.
 
 use std::sync::atomic::Ordering;
 
-use fuser::{FileHandle, LockOwner};
-use rushes_drive::Ending;
+use fuser::{Errno, FileHandle, LockOwner};
+use rushes_drive::{Caller, Drive, Ending};
 
 use super::closers::look;
 use super::waiting::Patience;
@@ -60,6 +60,15 @@ impl Volume {
         let (is_close, program) = look(move || (is_in_close(thread), program_of(closer.pid))).await;
         let is_shell =
             |name: String| self.workstation.with_drive(|drive, _| drive.settings().is_shell(&name));
-        is_close == Some(false) || program.is_some_and(is_shell)
+        is_close == Some(false) && !program.is_some_and(is_shell)
+    }
+
+    /// A shell hears only that its open has failed, and what it wrote would go with this disk.
+    pub(super) fn admit_shell(&self, caller: &Caller) -> Result<()> {
+        let is_shell = |drive: &mut Drive, _| drive.settings().is_shell(&caller.program);
+        match self.workstation.has_given_up_on_commits() && self.workstation.with_drive(is_shell) {
+            true => Err(Errno::EIO),
+            false => Ok(()),
+        }
     }
 }

@@ -90,27 +90,34 @@ fn y1_w120_no_change_succeeds_while_the_hub_is_paused_and_each_outlives_the_disk
     by_style("p").for_each(|(_, file)| assert_eq!(desk.text(&file), "v2", "{file}"));
 }
 
-/// A shell and an exit would take EIO for success.
+fn start_script(node: &Workstation, script: &str) -> std::process::Child {
+    Command::new("bash").args(["-c", script]).current_dir(node.path("p")).spawn().unwrap()
+}
+
+/// An exit and `dup2` would take EIO for success, and a shell hears only of its opens.
 #[test]
 fn y1_a_close_whose_error_nobody_would_hear_waits_out_any_outage() {
     let (studio, desk, node) = desk_and_node_for("5m");
-    share(&desk, &node, ["p/log"]);
+    share(&desk, &node, ["p/log", "p/cold"]);
     node.shell("ls p");
     studio.go_offline(&node);
-    let start = |script: &str| {
-        Command::new("bash").args(["-c", script]).current_dir(node.path("p")).spawn().unwrap()
+    let start = |script: &str| start_script(&node, script);
+    let python = |name: &str, end: &str| {
+        let open = format!("f = os.open('{name}', os.O_WRONLY | os.O_CREAT | os.O_APPEND)");
+        start(&format!("exec python3 -c \"import os; {open}; os.write(f, b'+'); {end}\""))
     };
-    let mut tasks = [
-        "printf shell > shell",
-        "printf +v2 >> log",
-        "exec 3> closed; printf closed >&3; exec 3>&-",
-        "exec python3 -c \"import os; os.write(os.open('exit', 65), b'exit'); os._exit(0)\"",
-    ]
-    .map(start);
-    let mut killed = start("printf killed > killed");
-    assert!(!start("exec cp /etc/passwd heard").wait().unwrap().success());
+    let mut tasks = [("exit", "os._exit(0)"), ("log", "os._exit(0)"), ("dup", "os.dup2(2, f)")]
+        .map(|(name, end)| python(name, end));
+    let mut killed = python("killed", "os.dup2(2, f)");
+    let failing = [
+        python("heard", "os.close(f)"),
+        python("failed", "os._exit(1)"),
+        start("printf new > new && sync new"),
+    ];
+    failing.into_iter().for_each(|mut it| assert!(!it.wait().unwrap().success()));
+    assert!(!start("printf late > late").wait().unwrap().success());
     std::thread::sleep(Duration::from_secs(1));
-    assert_eq!(tasks.each_mut().map(|it| it.try_wait().unwrap()), [None; 4]);
+    assert_eq!(tasks.each_mut().map(|it| it.try_wait().unwrap()), [None; 3]);
     killed.kill().unwrap();
     killed.wait().unwrap();
 
@@ -118,8 +125,17 @@ fn y1_a_close_whose_error_nobody_would_hear_waits_out_any_outage() {
     tasks.iter_mut().for_each(|it| assert!(it.wait().unwrap().success()));
     studio.kill(&[&node.name]).unwrap();
     desk.sync();
-    let texts = ["shell", "log", "closed", "exit"].map(|it| desk.text(format!("p/{it}")));
-    assert_eq!(texts, ["shell", "v1+v2", "closed", "exit"]);
+    assert_eq!(["exit", "log", "dup"].map(|it| desk.text(format!("p/{it}"))), ["+", "v1+", "+"]);
+}
+
+#[test]
+#[should_panic(expected = "it has succeeded")]
+fn known_bug_y1_a_script_whose_own_output_was_not_committed_fails() {
+    let (studio, desk, node) = desk_and_node_for("5m");
+    share(&desk, &node, ["p/log"]);
+    node.shell("ls p");
+    studio.go_offline(&node);
+    assert!(!start_script(&node, "printf x > new").wait().unwrap().success(), "it has succeeded");
 }
 
 #[test]
