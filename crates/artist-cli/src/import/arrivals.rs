@@ -104,7 +104,8 @@ impl Importer {
             return Ok(named);
         }
         self.confirm(named)?;
-        let truths = Vec::from_iter(markers.iter().map(|it| self.require_true(it)));
+        let conflicted = self.conflicted()?;
+        let truths = Vec::from_iter(markers.iter().map(|it| self.require_true(it, &conflicted)));
         let markers = markers.into_iter().zip(truths);
         let markers =
             markers.filter_map(|(it, truth)| self.or_problem(&it.source, truth).map(|()| it));
@@ -227,7 +228,7 @@ impl Importer {
             }
         }
         self.adopt()?;
-        self.memory().save()
+        self.require_same_history()
     }
 
     /// The hub has decided the copy's rename, if there was one. Returns whether the name has its content.

@@ -311,6 +311,6 @@ pub fn explained(error: io::Error) -> anyhow::Error {
     }
 }
 
-fn hash_of(reader: impl Read) -> io::Result<Hash> {
+pub fn hash_of(reader: impl Read) -> io::Result<Hash> {
     Ok(Hasher::new().update_reader(reader)?.finalize())
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail};
 use redb::{Database, DatabaseError, ReadableTable, TableDefinition};
 use rushes_format::codec;
-use rushes_ledger::{FileId, OpId};
+use rushes_ledger::{FileId, OpId, Position};
 use rushes_workstation::control::Holding;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -24,6 +24,7 @@ use super::attributes::Attributes;
 
 const FOLDER: &str = "imports";
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows 1");
+const POSITION: TableDefinition<(), (u64, u64)> = TableDefinition::new("position 1");
 /// Every row is in memory anyway.
 const CACHE_BYTES: usize = 16 << 20;
 const SECRET_FILE: &str = "secret";
@@ -32,7 +33,7 @@ const SECRET_FILE: &str = "secret";
 const UNDATED_CHANGES: Duration = Duration::from_secs(120);
 
 /// Tells a file or folder at the source from another that takes its path.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Identity {
     pub inode: u64,
     /// Zero where the source does not say. A deleted file's inode may then be taken for it.
@@ -178,6 +179,8 @@ pub struct Memory {
     database: Option<Database>,
     rows: BTreeMap<PathBuf, Row>,
     edited: BTreeSet<PathBuf>,
+    /// Of the hub's log, with all that has been brought. Then whether that is on the disk.
+    position: Option<(Position, bool)>,
     /// Another folder has been imported from this path, to this destination.
     pub has_namesake: bool,
 }
@@ -186,7 +189,7 @@ impl Memory {
     /// Also keeps any other import of the same source into the same folder out.
     pub fn open(data: &Path, source: &Path, top: Identity, destination: &[u8]) -> Result<Self> {
         let (rows, edited) = Default::default();
-        let mut memory = Self { database: None, rows, edited, has_namesake: false };
+        let mut memory = Self { database: None, rows, edited, position: None, has_namesake: false };
         if !top.is_telling() {
             return Ok(memory);
         }
@@ -205,8 +208,30 @@ impl Memory {
             Err(DatabaseError::DatabaseAlreadyOpen) => bail!("the same import is running already"),
             opened => opened.with_context(advice)?,
         };
-        memory.rows = load(&database).with_context(advice)?;
+        memory.load(&database).with_context(advice)?;
         Ok(Self { database: Some(database), ..memory })
+    }
+
+    fn load(&mut self, database: &Database) -> Result<()> {
+        // Only a writer can open a table that is not there yet.
+        let transaction = database.begin_write()?;
+        for item in transaction.open_table(ROWS)?.iter()? {
+            let (key, row) = item?;
+            self.rows.insert(OsStr::from_bytes(key.value()).into(), codec::decode(row.value())?);
+        }
+        let position = transaction.open_table(POSITION)?.get(())?.map(|it| it.value());
+        self.position = position.map(|(index, hash)| (Position { index, hash }, true));
+        Ok(())
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.position.map(|it| it.0)
+    }
+
+    pub fn set_position(&mut self, position: Position) {
+        if self.position() != Some(position) {
+            self.position = Some((position, false));
+        }
     }
 
     pub fn rows(&self) -> &BTreeMap<PathBuf, Row> {
@@ -270,7 +295,9 @@ impl Memory {
     }
 
     pub fn save(&mut self) -> Result<()> {
-        let Some(database) = self.database.as_ref().filter(|_| !self.edited.is_empty()) else {
+        let position = self.position.filter(|(_, is_saved)| !is_saved).map(|it| it.0);
+        let has_changed = position.is_some() || !self.edited.is_empty();
+        let Some(database) = self.database.as_ref().filter(|_| has_changed) else {
             return Ok(());
         };
         let write = || -> Result<()> {
@@ -284,10 +311,14 @@ impl Memory {
                 };
             }
             drop(table);
+            if let Some(Position { index, hash }) = position {
+                transaction.open_table(POSITION)?.insert((), (index, hash))?;
+            }
             Ok(transaction.commit()?)
         };
         write().context("cannot record what has been imported, in the data folder")?;
         self.edited.clear();
+        self.position.iter_mut().for_each(|(_, is_saved)| *is_saved = true);
         Ok(())
     }
 }
@@ -321,15 +352,4 @@ fn create_whole(path: &Path, fill: impl FnOnce(&NamedTempFile) -> Result<()>) ->
 /// `path` is at or under `from`.
 pub fn rebased(path: &Path, from: &Path, to: &Path) -> PathBuf {
     to.iter().chain(path.iter().skip(from.iter().count())).collect()
-}
-
-fn load(database: &Database) -> Result<BTreeMap<PathBuf, Row>> {
-    // Only a writer can open a table that is not there yet.
-    let transaction = database.begin_write()?;
-    let (table, mut rows) = (transaction.open_table(ROWS)?, BTreeMap::new());
-    for item in table.iter()? {
-        let (key, row) = item?;
-        rows.insert(OsStr::from_bytes(key.value()).into(), codec::decode(row.value())?);
-    }
-    Ok(rows)
 }

@@ -11,6 +11,7 @@ mod attributes;
 mod departures;
 mod file;
 mod folder;
+mod lost_history;
 mod memory;
 mod moves;
 mod privacy;
@@ -99,6 +100,8 @@ struct Importer {
     adopted: Mutex<Vec<FileImport>>,
     /// Unchanged at the source, and no longer in the drive.
     gone: Mutex<Vec<PathBuf>>,
+    /// The source's folders that have such a file under them, other than a marker.
+    incomplete: Mutex<BTreeSet<PathBuf>>,
     summary: Mutex<Summary>,
 }
 
@@ -147,6 +150,7 @@ impl Import {
             markers: Mutex::default(),
             adopted: Mutex::default(),
             gone: Mutex::default(),
+            incomplete: Mutex::default(),
             summary: Mutex::default(),
         };
         let result = importer.run();
@@ -170,6 +174,7 @@ impl Importer {
         });
         self.take_over_from_stopped_run(&survey)?;
         self.learn_ids()?;
+        self.review_history()?;
         self.follow_moves(&survey)?;
         self.withdraw_markers(&survey)?;
         self.follow_deletions(&survey)?;
@@ -179,6 +184,7 @@ impl Importer {
         self.remember_folder("".as_ref(), &self.source.metadata()?)?;
         self.memory().save()?;
         self.wait_for_store()?;
+        self.require_same_history()?;
         self.report_own_deletions()?;
         self.report_conflicts()
     }
@@ -286,18 +292,26 @@ impl Importer {
 
     /// A file that is there and has a conflict may yet be replaced by another side.
     fn report_conflicts(&self) -> Result<()> {
-        let conflicted: Vec<OsString> = self.session.call(Command::Conflicted)?;
         let summary = self.summary.lock().expect("no worker panicked");
         let reported = BTreeSet::from_iter(summary.problems.iter().map(|it| it.path.clone()));
         drop(summary);
-        for path in &conflicted {
-            let Ok(inside) = Path::new(path).strip_prefix(&self.session.path) else { continue };
-            let source = self.source.join(inside);
-            if source.symlink_metadata().is_ok() && !reported.contains(&*source.to_string_lossy()) {
-                self.note_conflict(inside);
+        for source in self.conflicted()? {
+            if !reported.contains(&*source.to_string_lossy()) {
+                self.note_conflict(self.inside(&source));
             }
         }
         Ok(())
+    }
+
+    /// The source's files that have a conflict in the drive.
+    fn conflicted(&self) -> Result<Vec<PathBuf>> {
+        let paths: Vec<OsString> = self.session.call(Command::Conflicted)?;
+        let inside =
+            paths.iter().filter_map(|it| Path::new(it).strip_prefix(&self.session.path).ok());
+        Ok(inside
+            .map(|it| self.source.join(it))
+            .filter(|it| it.symlink_metadata().is_ok())
+            .collect())
     }
 
     fn wait_for_store(&self) -> Result<()> {

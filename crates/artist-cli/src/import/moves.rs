@@ -1,6 +1,6 @@
 //! What has been moved at the source since the last import is moved in the drive.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -20,14 +20,19 @@ impl Importer {
         for (path, stamp) in self.gone(survey) {
             gone.entry(stamp.identity.inode).or_default().push(path);
         }
-        let mut sent = Vec::new();
-        for (to, stamp) in &survey.found {
+        let displaced = self.displaced(survey);
+        for (path, identity) in &displaced {
+            gone.entry(identity.inode).or_default().push(path.clone());
+        }
+        let (mut sent, mut untried) = (Vec::new(), Vec::from_iter(survey.found.iter().rev()));
+        while let Some((to, stamp)) = untried.pop() {
             let is_origin = |from: &&PathBuf| {
                 // One that is not known in the drive is brought afresh, and its old name is left alone.
                 let was =
                     self.memory().brought(from).filter(|it| it.file.is_some()).map(|it| it.stamp);
-                was.is_some_and(|it| self.has_gone(survey, from, &it))
-                    && is_move(&self.memory(), survey, from, to)
+                was.is_some_and(|it| {
+                    displaced.get(*from) == Some(&it.identity) || self.has_gone(survey, from, &it)
+                }) && is_move(&self.memory(), survey, from, to)
             };
             let from = gone.get(&stamp.identity.inode).and_then(|it| it.iter().find(is_origin));
             let Some(from) = from.cloned() else { continue };
@@ -44,6 +49,9 @@ impl Importer {
             for (brought, path) in under {
                 gone.entry(brought.stamp.identity.inode).or_default().push(path.clone());
             }
+            let freed =
+                survey.found.range::<PathBuf, _>(&from..).take_while(|it| it.0.starts_with(&from));
+            untried.extend(Vec::from_iter(freed).into_iter().rev());
             sent.extend(was_there.then_some((from, to)));
         }
         self.memory().save()?;
@@ -51,7 +59,8 @@ impl Importer {
             self.wait_for_store()?;
         }
         for (from, to) in sent.into_iter().rev() {
-            if self.in_drive(&from).is_none() || self.is_respelt(&from, to) {
+            let is_refilled = displaced.contains_key(&from) && self.is_brought_at(to, to)?;
+            if is_refilled || self.in_drive(&from).is_none() || self.is_respelt(&from, to) {
                 self.tally(|summary| summary.moved += 1);
             } else if self.in_drive(to).is_none() {
                 // The hub has refused it. No folder is like this one, so it is trashed only if asked.
@@ -64,6 +73,24 @@ impl Importer {
             }
         }
         self.memory().save()
+    }
+
+    /// What has made way for something else that was brought, as when shots are renumbered. A file that
+    /// has made way for a new one may be its backup, and the drive's edits must not go there unnoticed.
+    fn displaced(&self, survey: &Survey) -> HashMap<PathBuf, Identity> {
+        let memory = self.memory();
+        let rows = memory
+            .rows()
+            .iter()
+            .filter_map(|(path, it)| Some((path, it.brought.as_ref()?.stamp.identity)));
+        let rows = rows.filter(|(path, was)| {
+            was.born_ns > 0 && survey.found.get(*path).is_none_or(|now| now.identity != *was)
+        });
+        let left = HashSet::<_>::from_iter(rows.clone().map(|(_, was)| was));
+        let rows = rows.filter(|(path, _)| {
+            survey.found.get(*path).is_some_and(|now| left.contains(&now.identity))
+        });
+        rows.map(|(path, was)| (path.clone(), was)).collect()
     }
 
     /// For the move that a stopped run was making.

@@ -141,6 +141,7 @@ impl Importer {
         drop(memory);
         let way = match (known, there) {
             (Some(_), None) if is_withdrawn => Way::New,
+            (Some(known), None) if self.is_next_delivery(&file, &known) => Way::New,
             (Some(known), there)
                 if (is_there || !overwrite) && self.has_bytes_of(&file, &known)? =>
             {
@@ -169,6 +170,12 @@ impl Importer {
             }
         };
         Ok(Some(FileImport { way, ..file }))
+    }
+
+    /// Elsewhere, another file with the same bytes may be only a new copy of what somebody has deleted.
+    fn is_next_delivery(&self, file: &FileImport, known: &Brought) -> bool {
+        known.stamp.identity != Identity::of(&file.found)
+            && (self.options.keep_deleted || self.marked_by(&file.source).is_some())
     }
 
     /// It reads the source only if the stamps leave a doubt.
@@ -201,6 +208,10 @@ impl Importer {
     ) -> Result<()> {
         let Some(there) = there else {
             self.note_gone(&file.source, level);
+            if self.marked_by(&file.source).is_none() {
+                let mut incomplete = self.incomplete.lock().expect("no worker panicked");
+                incomplete.extend(file.source.ancestors().skip(1).map(Path::to_owned));
+            }
             let now = Brought { folder: file.folder, was_fresh: file.is_fresh, ..known };
             self.memory().settle(&file.path, now);
             return Ok(());
@@ -238,7 +249,7 @@ impl Importer {
         now: &Attributes,
         there: &Metadata,
     ) -> Result<()> {
-        if was != now && !there.is_symlink() {
+        if was != now && !there.is_symlink() && self.is_brought_at(path, path)? {
             let destination = self.session.path.join(path);
             let drives = Attributes::of(&destination, there)?;
             self.merged(path, was, now, &drives).give_to(&destination, &drives)?;

@@ -24,6 +24,8 @@ pub struct Summary {
     pub changed_in_drive: u64,
     /// Unchanged at the source, and deleted or moved in the drive. A folder stands for all under it.
     pub gone_from_drive: Vec<String>,
+    /// Gone from the source, and no longer true of their folders. They count as trashed.
+    pub trashed_markers: Vec<String>,
     pub not_trashed: Vec<NotTrashed>,
     pub not_kept: Vec<NotKept>,
     /// What was imported from this path before came from another folder.
@@ -73,6 +75,9 @@ impl Summary {
         lines.extend(self.left_out.iter().map(|path| format!("Left out: {path}: {NOT_SHARED}")));
         lines.extend(self.gone_from_drive.iter().map(|path| {
             format!("Not brought again: {path}: it has been deleted or moved in the drive")
+        }));
+        lines.extend(self.trashed_markers.iter().map(|path| {
+            format!("Trashed: {path}, which {GONE}, as files that it stood for are being replaced")
         }));
         lines.extend(self.not_trashed.iter().map(|NotTrashed { path, reason, files }| {
             let of = if *reason == GONE { "".into() } else { count(*files, "file") + " of " };

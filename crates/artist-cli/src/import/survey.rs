@@ -64,6 +64,11 @@ impl Survey {
         self.found.range(path.to_owned()..).take_while(move |(it, _)| it.starts_with(path))
     }
 
+    pub fn is_current(&self, top: &Path, path: &Path) -> bool {
+        let now = top.join(path).symlink_metadata().ok().map(|it| Stamp::of(&it));
+        self.found.get(path) == now.as_ref()
+    }
+
     pub fn total_bytes(&self) -> u64 {
         self.found.values().filter(|it| it.kind == Kind::File).map(|it| it.len).sum()
     }

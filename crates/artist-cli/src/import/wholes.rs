@@ -11,14 +11,14 @@ use anyhow::{Result, ensure};
 use rushes_ledger::Name;
 use rushes_programs::sqlite::{JOURNAL_HEAD_BYTES, JOURNAL_SUFFIXES, is_journal_header};
 
-use super::file::{FileImport, looks_the_same};
-use super::memory::{Memory, Stamp, Withdrawal};
+use super::file::{FileImport, hash_of, looks_the_same};
+use super::memory::{Kind, Memory, Stamp, Withdrawal};
 use super::survey::Survey;
 use super::{Importer, chunks_for_requests};
 
 impl Importer {
     /// The folder that it says has arrived, if it is a marker.
-    fn marked_by<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+    pub(super) fn marked_by<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         let name = |path: &Path| Name::new(path.file_name()?.as_bytes()).ok();
         let is_in_manifests =
             path.parent().and_then(name).is_some_and(|it| rushes_drive::holds_manifests(&it));
@@ -45,7 +45,16 @@ impl Importer {
             }
             if !versions.is_empty() {
                 self.memory().save()?;
-                self.delete(versions)?;
+                for path in
+                    self.delete(versions)?.iter().filter(|it| !survey.found.contains_key(*it))
+                {
+                    self.tally(|summary| {
+                        summary.trashed += 1;
+                        summary
+                            .trashed_markers
+                            .push(self.source.join(path).to_string_lossy().into());
+                    });
+                }
                 self.wait_for_store()?;
             }
         }
@@ -56,9 +65,19 @@ impl Importer {
     /// source may be the hash list of the last delivery.
     fn withdrawal(&self, survey: &Survey, memory: &Memory, marker: &Path) -> Option<Withdrawal> {
         let is_replaced = |path: &Path, now: &Stamp| {
-            let (was, folder) = (memory.brought(path)?.stamp, survey.found.get(path.parent()?)?);
-            let is_as_it_was = was.identity == now.identity && was.has_size_and_time_of(now);
-            (!memory.is_newcomer(path, now.identity, folder.identity)).then_some(!is_as_it_was)
+            let (was, folder) = (memory.brought(path)?, survey.found.get(path.parent()?)?);
+            let is_as_it_was =
+                was.stamp.identity == now.identity && was.stamp.has_size_and_time_of(now);
+            // A marker says nothing by its bytes.
+            let has_old_bytes = || {
+                let hash = || hash_of(File::open(self.source.join(path)).ok()?).ok();
+                path != marker
+                    && now.kind == Kind::File
+                    && was.stamp.len == now.len
+                    && was.hash.is_some_and(|it| hash() == Some(it.into()))
+            };
+            (!memory.is_newcomer(path, now.identity, folder.identity))
+                .then(|| !is_as_it_was && !has_old_bytes())
         };
         let is_renewed = match survey.found.get(marker) {
             Some(now) => is_replaced(marker, now)?,
@@ -70,18 +89,32 @@ impl Importer {
             Some(is_replaced) => is_replaced.then_some(Withdrawal::ForReplacements),
             None => is_renewed.then_some(Withdrawal::ForAdditions),
         });
-        reasons.max()
+        // To find a replacement can take a reading of the file.
+        let mut strongest = None;
+        for reason in reasons {
+            strongest = strongest.max(Some(reason));
+            if reason == Withdrawal::ForReplacements {
+                break;
+            }
+        }
+        strongest
     }
 
     /// For a marker or an empty file, once all else has been brought.
-    pub(super) fn require_true(&self, marker: &FileImport) -> Result<()> {
+    pub(super) fn require_true(&self, marker: &FileImport, conflicted: &[PathBuf]) -> Result<()> {
         let Some(folder) = self.marked_by(&marker.source) else { return Ok(()) };
         let is_inside = |path: &str| Path::new(path).starts_with(&*folder.to_string_lossy());
         let withdrawn = self.memory().edit(&marker.path).withdrawn;
         let summary = self.summary.lock().expect("no worker panicked");
         ensure!(
-            !summary.problems.iter().any(|it| is_inside(&it.path)),
+            !summary.problems.iter().any(|it| is_inside(&it.path))
+                && !conflicted.iter().any(|it| it.starts_with(folder) && *it != marker.source),
             "it would say that its folder has arrived, and part has not"
+        );
+        ensure!(
+            !self.incomplete.lock().expect("no worker panicked").contains(folder),
+            "it would say that its folder is whole, and part has been deleted or moved in the \
+             drive; put that back, or copy this file yourself"
         );
         ensure!(
             withdrawn != Some(Withdrawal::ForReplacements)
@@ -100,6 +133,10 @@ impl Importer {
         ensure!(
             survey.found.get(&file.path) == Some(&Stamp::of(&file.found))
                 || !(self.marked_by(&file.source).is_some()
+                    || (file.way.is_new()
+                        && is_journal(&file.source)
+                        && database_of(&file.path)
+                            .is_some_and(|it| !survey.is_current(&self.source, &it)))
                     || journals_of(&file.source).iter().any(|it| is_journal(it))
                     || above.any(
                         |it| !file.source.starts_with(it.join("objects")) && is_repository(it)
@@ -137,13 +174,12 @@ impl Importer {
         file: &FileImport,
         is_folder_new: bool,
     ) -> Result<()> {
-        let overwrite = self.options.overwrite;
         let is_sound = match is_journal_of_same_database(&file.source, &file.destination) {
             Some(is_alike) => is_alike && !self.memory().is_complete(),
             None => database_of(&file.destination).is_none() || !is_journal(&file.destination),
         };
         ensure!(
-            is_sound || overwrite,
+            is_sound,
             "it is the journal of a database that is in the drive already, and would damage that; \
              close the database there"
         );
@@ -154,12 +190,9 @@ impl Importer {
         for (own, drives) in
             journals_of(&file.source).into_iter().zip(journals_of(&file.destination))
         {
+            ensure!(!is_journal(&own), "it is a database that is open there; close it");
             ensure!(
-                overwrite || !is_journal(&own),
-                "it is a database that is open there; close it"
-            );
-            ensure!(
-                !is_journal(&drives) || (overwrite && own.exists()),
+                !is_journal(&drives),
                 "it is a database that has a journal in the drive; close it here, or give \
                  --confirm-deletions if an import brought the journal"
             );

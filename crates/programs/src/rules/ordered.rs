@@ -48,15 +48,15 @@ impl Judge {
     ) -> Option<Option<OpId>> {
         let order = self.ordered_copies.iter().position(|it| it.copy == file)?;
         let base = match self.ordered_copies.remove(order)?.replacing {
-            Replacing::Nothing => return None,
-            Replacing::Unread => None,
-            Replacing::Version(base) => Some(base),
+            Replacing::Nothing => None,
+            Replacing::Unread => Some(None),
+            Replacing::Version(base) => Some(Some(base)),
         };
         self.bases.update(&place.spot(), &[], |memory| {
             memory.records.retain(|record| record.owner != Owner::User(caller.uid));
             memory.misses.retain(|(user, _)| *user != caller.uid);
             memory.catch_up(Owner::User(caller.uid));
         });
-        Some(base)
+        base
     }
 }

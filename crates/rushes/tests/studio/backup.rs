@@ -4,7 +4,7 @@ mod destroyed;
 mod gone_back;
 mod guarded;
 mod late;
-mod later_log;
+pub mod later_log;
 mod restorable;
 mod returning;
 pub mod roll_call;

@@ -1,6 +1,7 @@
 //! Importing an existing tree.
 
 mod catching_up;
+mod wholes;
 
 use std::fs;
 use std::path::Path;

@@ -3,13 +3,15 @@
 
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::{Caller, Content, Order, Replacing, Stat};
 use rushes_format::FileRef;
+use rushes_hub_api::HubError;
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, FileId, Name, OpId, Place, Query, Seen, Verdict,
+    self as ledger, Change, DrivePath, FileId, Name, OpId, Place, Position, Query, Seen, Verdict,
 };
 
 use super::history::or_none_yet;
@@ -19,6 +21,7 @@ use crate::control::{Holding, Naming};
 
 /// Each waits for a commit.
 const CHANGES_AT_ONCE: usize = 256;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 const HASHED_AT_ONCE_BYTES: usize = 8 << 20;
 
 pub(super) async fn order(
@@ -68,6 +71,27 @@ pub(super) async fn item(
 ) -> Result<Option<ledger::Version>> {
     let history = ask::pages(context.parts, |from| Query::History { file, from }).await;
     Ok(or_none_yet(history)?.into_iter().find(|it: &ledger::Version| it.op == version))
+}
+
+/// It waits out an outage, as the rest of an import does.
+pub(super) async fn since(
+    context: &Context<'_>,
+    earlier: Option<Position>,
+) -> Result<(bool, Position)> {
+    let hub = &context.parts.hub;
+    loop {
+        // If it were read afterwards, a loss in between would go unnoticed.
+        let now = context.parts.local.peek(|drive| drive.position());
+        let Some(earlier) = earlier else { return Ok((false, now)) };
+        hub.online().await;
+        match hub.query_or_refusal(Query::Rights, earlier).await {
+            Ok(_) if now.index < earlier.index => return Ok((false, earlier)),
+            Ok(_) => return Ok((false, now)),
+            Err(HubError::HistoryLost) => return Ok((true, now)),
+            Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
+            Err(error) => return Err(error.into()),
+        }
+    }
 }
 
 pub(super) async fn hash_of(

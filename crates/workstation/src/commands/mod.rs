@@ -93,6 +93,7 @@ pub(crate) async fn run(
         Command::HasHad(file, version) => {
             Ok(done(importing::item(context, file, version).await?.is_some()))
         }
+        Command::Since(earlier) => importing::since(context, earlier).await.map(done),
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),
         Command::Restore(point) => restore::restore(context, point).await.map(done),

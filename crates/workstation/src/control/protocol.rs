@@ -85,6 +85,8 @@ pub enum Command {
     HashOf(FileId, OpId),
     /// `bool`: whether the file has had that version.
     HasHad(FileId, OpId),
+    /// `(bool, Position)`: whether the hub has lost this position, and the latest that it has shown here.
+    Since(Option<rushes_ledger::Position>),
     /// `Resolved`.
     Resolve(Choice),
     /// `Vec<Version>`.

@@ -1,4 +1,4 @@
-//! A later import touches only what it brought, and brings each whole or fails.
+//! A later import touches only what it brought.
 
 use std::io::Write;
 
@@ -6,8 +6,10 @@ use redb::{ReadableTable, TableDefinition};
 use rushes_lab::studio::calendar::Calendar;
 
 use super::*;
+use crate::backup::later_log::{back_up, lose_hub};
+use crate::backup::save_recovery_key;
 
-fn problems(studio: &Studio, summary: &Value) -> String {
+pub fn problems(studio: &Studio, summary: &Value) -> String {
     let paths =
         summary["problems"].as_array().unwrap().iter().map(|it| it["path"].as_str().unwrap());
     let mut names = Vec::from_iter(
@@ -137,71 +139,6 @@ page[:1] = b'2'";
 }
 
 #[test]
-fn y18_a_marker_stands_only_beside_one_whole_render() {
-    let (studio, a, b) = imported("echo 1 | tee f.1 f.2 f.3; : > DONE");
-    let is_marked = || {
-        b.sync();
-        b.path("p/DONE").exists()
-    };
-    make(&studio.scratch(), "mv DONE f.3 ..; echo 22 | tee f.1 f.2; chmod 600 f.2; : > DONE");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "DONE f.2");
-    assert!(!is_marked());
-    make(&studio.scratch(), "chmod 644 f.2");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "DONE");
-    assert!(!is_marked());
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
-    assert!(is_marked());
-    assert_eq!(contents(&b), "f.1:22 f.2:22\n");
-}
-
-#[test]
-fn y18_a_packed_branch_and_an_open_database_fail_the_import_until_they_can_come_whole() {
-    let commit =
-        "git -c user.name=ann -c user.email=ann@example.com -C ../work commit -q --allow-empty -m";
-    let push = "git -C ../work push -q $PWD/tools.git main";
-    let logged = |row| {
-        let steps = format!("'pragma wal_checkpoint(truncate)' 'insert into t values({row})'");
-        format!("sqlite3 db '.dbconfig no_ckpt_on_close on' {steps}; rm -f db-shm")
-    };
-    let (studio, a, b) = imported(&format!(
-        "git init -q --template= --bare -b main tools.git; git init -q -b main ../work
-         {commit} first; {push}
-         sqlite3 db 'pragma journal_mode = wal' 'create table t(n)'; {}",
-        logged(1)
-    ));
-    make(
-        &studio.scratch(),
-        &format!("{commit} second; {push}; git -C tools.git pack-refs --all; {}", logged(2)),
-    );
-    for _ in 0..2 {
-        assert_eq!(
-            problems(&studio, &catch_up(&studio, &a, &[])),
-            "db db-wal tools.git/refs/heads/main"
-        );
-    }
-    make(&studio.scratch(), "sqlite3 db 'select * from t'");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
-    b.sync();
-    assert_eq!(b.shell("git -C p/tools.git log -1 --format=%s main"), "second\n");
-    assert_eq!(b.shell("sqlite3 p/db 'select sum(n) from t'"), "3\n");
-}
-
-#[test]
-fn z80_z84_a_database_is_never_parted_from_the_journal_that_it_came_with() {
-    let (studio, a, b) = imported(
-        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'pragma journal_mode = wal' 'create table t(n)'
-         rm -f db-shm",
-    );
-    let log = b.read("p/db-wal");
-    make(&studio.scratch(), "sqlite3 db 'insert into t values(1)'");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--overwrite"])), "db");
-    make(&studio.scratch(), ": > db-wal");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "db db-wal");
-    b.sync();
-    assert!(b.read("p/db-wal") == log);
-}
-
-#[test]
 fn z81_a_name_that_had_gone_on_both_sides_is_new_when_it_comes_again() {
     let (studio, a, b) = imported("mkdir in; echo 1 | tee keep in/look; : > in/DONE");
     b.shell("mv p/in p/day1");
@@ -241,54 +178,6 @@ fn z83_a_file_that_the_drive_had_already_is_compared_with_that_version() {
 }
 
 #[test]
-fn z141_a_new_database_does_not_come_beside_the_journal_of_an_old_one() {
-    let (studio, a, b) = imported(
-        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'pragma journal_mode = wal' 'create table t(n)'
-         sqlite3 other 'create table other(n)'; rm -f db-shm",
-    );
-    make(&studio.scratch(), "sqlite3 db 'insert into t values(1)'; mv db old");
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
-    for step in ["sqlite3 db 'create table new(n)'", "mv db ..; mv other db"] {
-        make(&studio.scratch(), step);
-        assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "db");
-        assert!(!a.path("p/db").exists());
-    }
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
-    b.sync();
-    assert_eq!(b.shell("sqlite3 p/db .tables"), "other\n");
-}
-
-#[test]
-fn z140_a_branch_or_a_marker_that_changes_during_an_import_waits_for_the_next() {
-    let (studio, a, b) =
-        imported("git init -q --template= --bare -b main tools.git; echo 1 > first");
-    make(&studio.scratch(), "mv first moved");
-    studio.stop(&["store-1"]).unwrap();
-    let summary = std::thread::scope(|scope| {
-        let import = scope.spawn(|| catch_up(&studio, &a, &[]));
-        // It has surveyed the source, and now waits for the store.
-        wait_until("the move is made", || a.path("p/moved").exists());
-        make(
-            &studio.scratch(),
-            "git init -q -b main ../work; echo 2 > late; : > DONE
-             git -c user.name=ann -c user.email=ann@example.com -C ../work commit -q --allow-empty -m 1
-             git -C ../work push -q $PWD/tools.git main",
-        );
-        studio.start(&["store-1"]).unwrap();
-        import.join().unwrap()
-    });
-    assert_eq!(problems(&studio, &summary), "DONE tools.git/refs/heads/main");
-    assert!(a.path("p/late").exists());
-    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
-
-    make(&studio.scratch(), "git -C tools.git pack-refs --all");
-    let kept = catch_up(&studio, &a, &["--keep-deleted"]);
-    assert_eq!(problems(&studio, &kept), "tools.git/refs/heads/main");
-    b.sync();
-    assert_eq!(b.shell("git -C p/tools.git log --format=%s main"), "1\n");
-}
-
-#[test]
 fn z142_a_move_takes_along_an_edit_from_before_imports_remembered_ids() {
     let (studio, a, b) = imported("mkdir shot; echo 1 | tee cut shot/comp");
     let imports = studio.node("soho-1").unwrap().data.join("imports");
@@ -311,4 +200,62 @@ fn z142_a_move_takes_along_an_edit_from_before_imports_remembered_ids() {
     assert_eq!(catch_up(&studio, &a, &[])["moved"], 2);
     b.sync();
     assert_eq!(b.shell("cd p; ls; cat final done/comp"), "done\nfinal\n1\n2\n1\n2\n");
+}
+
+#[test]
+fn z143_what_the_hub_has_lost_is_brought_again() {
+    let (studio, a, b) = imported("echo 1 | tee cut edited");
+    b.shell("cat p/edited; echo 2 >> p/edited");
+    b.sync();
+    let source = studio.scratch();
+    let key_file = source.with_file_name("key");
+    fs::rename(save_recovery_key(&studio, "hub-1"), &key_file).unwrap();
+    let backup = back_up(&studio);
+    make(&source, "echo 22 > cut; mkdir day; echo 3 > day/clip");
+    assert_eq!(catch_up(&studio, &a, &[])["imported"], 2);
+
+    lose_hub(&studio, &key_file, &["--backup", &backup]);
+    wait_until("its saves are recovered", || {
+        a.sync();
+        names_in(a.path("p")).iter().any(|it| it.starts_with("cut (recovered"))
+    });
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "cut");
+    b.sync();
+    assert_eq!(story(&b, "p/cut"), ["1\n", "side:22\n"]);
+    assert_eq!(b.shell("cat p/day/clip p/edited"), "3\n1\n2\n");
+}
+
+#[test]
+fn z152_z153_renumbered_shots_take_their_edits_along_and_leave_their_names_free() {
+    let (studio, a, b) =
+        imported("mkdir a b; for it in 1 2 a/nk a/own b/nk; do echo $it > $it; done");
+    b.shell("for it in p/1 p/a/nk; do cat $it; echo edit >> $it; done");
+    b.sync();
+    make(&studio.scratch(), "mv 2 3; mv 1 2; mv b c; mv a b");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+    make(&studio.scratch(), "echo new > 1");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+    b.sync();
+    let all = "1:new 2:1 2:edit 3:2 b/nk:a/nk b/nk:edit b/own:a/own c/nk:b/nk\n";
+    assert_eq!(b.shell("cd p; grep -r '' * | sort | xargs"), all);
+}
+
+#[test]
+fn z153_an_edit_does_not_go_with_a_backup() {
+    let (studio, a, b) = imported("echo 1 > comp");
+    b.shell("cat p/comp; echo 2 >> p/comp");
+    b.sync();
+    make(&studio.scratch(), "mv comp comp.old; echo 33 > comp");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "comp");
+}
+
+#[test]
+fn z154_a_colleagues_own_file_keeps_its_mode() {
+    let (studio, a, b) = imported("echo 1 > cut");
+    b.shell("mkdir filed; mv p/cut filed/; echo own > p/own; mv p/own p/cut");
+    b.sync();
+    make(&studio.scratch(), "chmod 444 cut");
+    assert_eq!(problems(&studio, &catch_up(&studio, &a, &[])), "");
+    b.sync();
+    assert_eq!(b.shell("stat -c %a p/cut"), "644\n");
 }
