@@ -75,6 +75,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 - [Buckets that neither work nor fail](half-broken-buckets.md)
 - [A commit costs what it changed](quick-receipts.md)
 - [The collector](collector.md)
+- [An offline copy, a disk's image and a purge](images-and-purges.md)
 - [Health is progress on real work](health-is-progress.md)
 - [Filling a fast uplink from the start](priming.md)
 - [What a block costs the store](cost-of-the-store.md)
