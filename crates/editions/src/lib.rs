@@ -219,6 +219,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
                 by: by.clone(),
                 kind: kind.clone(),
                 part: None,
+                project: None,
             };
             self.tables.put_row(&keys::notice(user, notice.number), &notice);
             self.announce(Audience::User(user.to_owned()), News::Notice(Box::new(notice)));

@@ -29,6 +29,7 @@ impl Drive {
     /// `folder` is for the project where it shows, even if it turns out never to have been there.
     pub(super) fn begin_crossing(&mut self, op: OpId, folder: FileId) {
         self.crossings.awaited = Some(op);
+        self.queue.note_awaited(op, true);
         self.mean_drafts_for(folder, None, self.highest_folder(folder));
     }
 
@@ -133,6 +134,7 @@ impl Drive {
             return Err(Need::Decision(*step).into());
         }
         self.crossings.awaited.take_if(|it| it == step);
+        self.queue.note_awaited(*step, false);
         let result = self.end_crossing(now, claim);
         // Its program has been told where the folder is.
         if let Some(folder) = self.nodes.file(*node).filter(|_| self.queue.turn_of(*step).is_none())

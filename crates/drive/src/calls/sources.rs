@@ -1,12 +1,47 @@
-//! The paths that deletions and moves carry, so that they do not follow a colleague's move of a folder.
+//! The projects and paths that changes carry, so that they do not follow a colleague's move of a folder.
 
-use rushes_ledger::{DrivePath, FileId};
+use std::collections::BTreeSet;
+
+use rushes_ledger::{DrivePath, FileId, Meant, Shared, VersionId};
 
 use super::successions::MAX_PATH_BYTES;
 use crate::Drive;
 use crate::state::queue::{Action, Op};
 
 impl Drive {
+    /// For an operation that is about to be queued. `None` if a folder of it has moved out of sight.
+    pub(super) fn meant_by(&self, op: &Op) -> Option<Meant> {
+        let project = |folder| match self.lineage(folder)[..] {
+            [.., project, FileId::ROOT] | [project @ FileId::ROOT] => Some(project),
+            _ => None,
+        };
+        let [from, to] = [op.places().next(), op.places().last()]
+            .map(|place| project(place.map_or(op.file, |it| it.folder)));
+        let mut meant = Meant::new(from?, to?);
+        if let (Action::Move { filling, .. }, true) = (&op.action, from != to) {
+            let heard = self.mirror.entry(op.file).map(|it| VersionId(it.id, it.version));
+            meant.shared = Some(Shared { heard, attributes: filling.attributes.clone() }.into());
+        }
+        Some(meant)
+    }
+
+    /// An earlier release's queue does not name projects. The view tells them, if it is still as it was.
+    pub(crate) fn find_what_was_meant(&mut self) {
+        let is_as_it_was = |op: &Op| {
+            let ends = op.places().map(|it| it.folder).chain([op.file]);
+            let mut above = BTreeSet::from_iter(ends.flat_map(|it| self.lineage(it)));
+            above.retain(|it| *it != op.file || op.ancestors.contains(it));
+            op.moved_under.is_empty() && above == op.ancestors.iter().copied().collect()
+        };
+        let earlier =
+            self.queue.ops.iter().filter(|(_, op)| op.meant.is_none() && !op.is_request());
+        let found = earlier.filter(|(_, op)| is_as_it_was(op));
+        let found = found.filter_map(|(turn, op)| Some((*turn, self.meant_by(op)?)));
+        for (turn, meant) in Vec::from_iter(found) {
+            self.queue.rewrite(turn, |op| op.meant = Some(meant));
+        }
+    }
+
     /// A queued save shows in whatever project a colleague has since moved its folder to, and may not
     /// follow it there. So a save that goes on from it is meant for the same project.
     pub(super) fn keep_with_queued_save(&self, op: &mut Op) -> Option<()> {
@@ -17,7 +52,8 @@ impl Drive {
         let is_known = |it: &_| earlier.ancestors.contains(it) && !earlier.moved_under.contains(it);
         let lineage = earlier.filling().map(|_| self.lineage(from.folder))?;
         let is_own_move = lineage.iter().any(|it| self.queue.index.placements.last(it).is_some());
-        self.highest_folder(from.folder).filter(|it| !is_known(it) && !is_own_move)?;
+        self.highest_folder(from.folder).filter(|it| !earlier.is_for(*it) && !is_own_move)?;
+        op.meant = earlier.meant.as_ref().map(|it| Meant::new(it.to, it.to));
         op.ancestors.extend(&earlier.ancestors);
         op.ancestors.sort_unstable();
         op.ancestors.dedup();

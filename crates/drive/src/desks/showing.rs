@@ -122,7 +122,7 @@ impl Drive {
         self.queue.index.names.all(spot).any(|turn| {
             let op = &self.queue.ops[&turn];
             let project = self.highest_folder(spot.folder).filter(|_| !op.is_local());
-            project.is_some_and(|it| !op.ancestors.contains(&it) || op.moved_under.contains(&it))
+            project.is_some_and(|it| !op.is_for(it))
         })
     }
 

@@ -54,7 +54,7 @@ fn paths_at_desk(desk: &mut Station) -> Vec<String> {
 /// Returns whether the hub has made the move.
 fn move_folder(desk: &mut Station, from: &str, into: &str, name: &str) -> bool {
     let Ok(folder) = desk.stat(into) else { return false };
-    let moved = desk.rename(&process(), from, &format!("{into}/{name}")).ok();
+    let moved = desk.rename(&process(), from, format!("{into}/{name}").trim_matches('/')).ok();
     let name = Name::new(name).unwrap();
     let Some(claim) = moved.and_then(|()| desk.drive.rename_claim(desk.now(), folder.node, &name))
     else {
@@ -62,6 +62,19 @@ fn move_folder(desk: &mut Station, from: &str, into: &str, name: &str) -> bool {
     };
     desk.run();
     desk.call(|drive, now| drive.confirm_rename(now, &claim, false)).is_ok()
+}
+
+fn is_project(hub: &Hub, id: FileId) -> bool {
+    matches!(hub.query(BOB, Query::File(id)), Ok(Answer::File(it)) if it.entry.parent == FileId::ROOT)
+}
+
+fn tell_of_bobs_rights(hub: &Hub, desks: &mut [Station; 2]) -> User {
+    let Ok(Answer::Rights(bob)) = hub.query(BOB, Query::Rights) else { panic!("no rights") };
+    for desk in desks {
+        desk.drive.set_colleagues([(BOB, ("bob".into(), bob.clone()))].into());
+        desk.run();
+    }
+    bob
 }
 
 /// Ann changes the projects' names, or Bob's rights end and begin again. Neither shares anything.
@@ -72,16 +85,11 @@ fn stir(hub: &Hub, desks: &mut [Station; 2], project: FileId, dice: &mut SmallRn
         (0, Some(name)) if name.starts_with(['p', 's']) => {
             _ = desk.rename(&process(), name, &format!("{}{}", &name[..1], dice.random_range(0..3)))
         }
-        (1, _) => {
+        (1, _) if is_project(hub, project) => {
             for access in [None, Some(*[Access::Viewer, Access::Editor].choose(dice).unwrap())] {
                 hub.manage(Action::Grant { user: "bob".into(), project, access });
-                let projects = access.map(|it| (project, it)).into_iter().collect();
-                let bob = ("bob".to_owned(), User { projects, ..User::default() });
-                for desk in &mut *desks {
-                    desk.drive.set_colleagues([(BOB, bob.clone())].into());
-                    desk.run();
-                    assert!(access.is_some() || paths_at_desk(desk).is_empty());
-                }
+                let has_none = tell_of_bobs_rights(hub, desks).projects.is_empty();
+                assert!(!has_none || desks.iter_mut().all(|it| paths_at_desk(it).is_empty()));
             }
         }
         _ => {}
@@ -108,11 +116,8 @@ fn work_at_random(is_stirred: bool) {
         let (user, project) = ("bob".to_owned(), hub.entry("p").id);
         hub.manage(Action::SetUser { user: user.clone(), admin: None, all_projects: Some(false) });
         hub.manage(Action::Grant { user, project, access: Some(Access::Viewer) });
-        let bob = User { projects: [(project, Access::Viewer)].into(), ..User::default() };
         let mut desks = [ann, third(&hub)];
-        desks
-            .iter_mut()
-            .for_each(|it| it.drive.set_colleagues([(BOB, ("bob".into(), bob.clone()))].into()));
+        tell_of_bobs_rights(&hub, &mut desks);
         let (under, from) = (FileId::ROOT, Cursor::default);
         let mut shared = BTreeSet::new();
 
@@ -128,7 +133,7 @@ fn work_at_random(is_stirred: bool) {
             };
             let name =
                 format!("{step} {}", if into.starts_with('p') { "public" } else { "private" });
-            match dice.random_range(0..14) {
+            match dice.random_range(0..if is_stirred { 19 } else { 17 }) {
                 0 | 1 => _ = desk.mkdir(&format!("{into}/d{name}")),
                 2..5 => {
                     let by = process();
@@ -144,11 +149,28 @@ fn work_at_random(is_stirred: bool) {
                     file.inspect(|it| _ = desk.unlink(&format!("{into}/{it}")));
                     desk.sync();
                 }
-                7..11 if other.contains('/') => {
-                    let has_moved = move_folder(desk, other, into, &format!("d{name}"));
-                    if has_moved && into.starts_with('p') {
+                14..17 => {
+                    let files = desk.names(other).into_iter().filter(|it| it.starts_with('f'));
+                    if let Some(file) = Vec::from_iter(files).choose(&mut dice) {
+                        let (from, to) = (format!("{other}/{file}"), format!("{into}/f{name}"));
+                        _ = desk.rename(&process(), &from, &to);
+                    }
+                }
+                // A folder becomes a project of Bob's, and any project may become a folder.
+                roll @ (7..11 | 17 | 18) if other.contains('/') || roll == 18 => {
+                    let (into, name) = match roll {
+                        17 => ("", format!("p{step} public")),
+                        _ => (&**into, format!("d{name}")),
+                    };
+                    let has_moved = move_folder(desk, other, into, &name);
+                    if has_moved && roll == 17 {
+                        let (project, access) = (hub.entry(&name).id, Some(Access::Viewer));
+                        hub.manage(Action::Grant { user: "bob".into(), project, access });
+                        tell_of_bobs_rights(&hub, &mut desks);
+                    }
+                    if has_moved && name.ends_with("public") {
                         let all = paths_on_hub(&hub, Query::Tree { under, from: from() });
-                        let moved = all.iter().filter(|it| it.contains(&format!("/d{name}/")));
+                        let moved = all.iter().filter(|it| it.contains(&format!("/{name}/")));
                         shared
                             .extend(moved.filter_map(|it| Some(it.rsplit_once('/')?.1.to_owned())));
                     }
@@ -200,4 +222,53 @@ fn z129_a_save_that_goes_on_from_a_queued_one_stays_in_the_project_that_that_was
         assert_eq!(a.names("p/shots"), [name]);
         assert_eq!(a.peek(&format!("p/shots/{name}")), "patched secret");
     }
+}
+
+/// As [`studio`], with a reader of `closed` whom `p` has not.
+fn studio_with_client() -> (Hub, Station, Station) {
+    let (hub, a, b) = studio();
+    let (project, access) = (hub.entry("closed").id, Some(Access::Viewer));
+    hub.manage(Action::Grant { user: "client".into(), project, access });
+    (hub, a, b)
+}
+
+#[test]
+fn z128_an_offline_move_shares_what_its_mover_had_and_leaves_a_colleagues_edit() {
+    for is_edited in [false, true] {
+        let ((hub, mut a, mut b), mover) = (studio_with_client(), process());
+        let file = hub.entry("p/shots/cut").id;
+        a.disconnect();
+        a.rename(&mover, "p/shots/cut", "closed/cut").unwrap();
+        is_edited.then(|| b.write(&process(), "p/shots/cut", "secret"));
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.entry("closed/cut").id != file, is_edited);
+        for desk in [&mut a, &mut b] {
+            assert_eq!(desk.peek("closed/cut"), "v1");
+            assert_eq!(desk.names("p/shots").len(), usize::from(is_edited));
+        }
+        a.write(&mover, "closed/cut", "v2");
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("closed/cut"), "v2");
+    }
+}
+
+#[test]
+fn z128_a_folders_move_that_failed_for_its_program_is_not_made_later_for_new_readers() {
+    let (_hub, mut a, mut b) = studio_with_client();
+    let into = a.stat("closed").unwrap().node;
+    a.divert_next_batch = true;
+    a.rename(&process(), "p/shots", "closed/shots").unwrap();
+    let claim = a.drive.rename_claim(a.now(), into, &Name::new("shots").unwrap()).unwrap();
+    a.run();
+    a.drive.handle_unanswered(a.now(), a.diverted.iter().map(|it| it.operation.id));
+    a.disconnect();
+    a.call(|drive, now| drive.confirm_rename(now, &claim, false)).unwrap_err();
+    b.write(&process(), "p/shots/fees", "secret");
+    b.sync();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert!(a.names("closed").is_empty());
+    assert_eq!(a.names("p/shots"), ["cut", "fees"]);
 }

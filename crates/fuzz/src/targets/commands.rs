@@ -161,6 +161,7 @@ pub fn requests() -> Vec<Request> {
         abandoned: vec![op(3)],
         replaces_folder: None,
         is_unread: true,
+        meant: Some(rushes_ledger::Meant::new(FileId::ROOT, FileId::ROOT)),
         carries_lock: false,
         reclaims_lock: false,
         waits: None,

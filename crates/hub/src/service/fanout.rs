@@ -374,7 +374,10 @@ impl Subscriber {
         let event = &applied.events[number];
         let is_wanted =
             !matches!(Topic::of(event), Topic::Folder(it) if !self.watched.contains(&it));
-        if is_wanted && self.rights.admits(&event.audience) {
+        // One that catches up may have lost a project since.
+        let is_lost = matches!(&event.news, News::Notice(notice)
+            if notice.project.is_some_and(|it| self.rights.access(it).is_none()));
+        if is_wanted && !is_lost && self.rights.admits(&event.audience) {
             self.queue.push_back((applied.clone(), number));
             self.wake.notify_one();
         }

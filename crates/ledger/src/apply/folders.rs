@@ -134,17 +134,17 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn revive_folder(&mut self, op: &Op, site: &Site, above: FileId, old: &Stored) -> Stored {
+        let mut stored = self.as_revived_in(old, site.file_project());
         if above != FileId::ROOT && self.has_other_case(site, old.entry.id) {
             let live = Site { ancestors: self.lineage(above).ids.clone(), trashed: Vec::new() };
-            let Entry { id, attributes, .. } = &old.entry;
-            let new = self.add_folder(op, &live, *id, old.entry.place(), attributes);
+            let Entry { id, attributes, .. } = &stored.entry;
+            let new = self.add_folder(op, &live, *id, stored.entry.place(), attributes);
             self.revived.push(new.entry.id);
             return new;
         }
         old.deleted.iter().for_each(|it| self.note_outlived(old.entry.id, it));
-        let mut stored = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
-        let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
+        let item = self.item(op, kind, Some(Content::Folder), &stored.entry.attributes);
         self.add_version(&mut stored, item);
         self.settle(op, Some(old), &mut stored, above);
         self.revived.push(stored.entry.id);

@@ -8,7 +8,36 @@ use super::{Op, Step};
 use crate::rows::{Rows, RowsMut};
 use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree};
-use crate::{Entry, FileId, Rules, TablesMut, User, Version, keys};
+use crate::{Attributes, Entry, FileId, Rules, Submission, TablesMut, User, Version, keys};
+
+/// What a change's sender knew of one of its ends.
+#[derive(Clone, Copy)]
+pub(super) struct Known<'a> {
+    /// Those above either end.
+    pub folders: &'a [FileId],
+    /// An earlier release's change does not say, so it is any of the folders that is or was one.
+    pub project: Option<FileId>,
+}
+
+impl<'a> Known<'a> {
+    /// Where it starts, and where it ends.
+    pub fn ends(sent: &'a Submission) -> [Self; 2] {
+        let (folders, meant) = (&sent.ancestors[..], sent.meant.as_ref());
+        [meant.map(|it| it.from), meant.map(|it| it.to)].map(|project| Self { folders, project })
+    }
+
+    pub fn has_folder(self, folder: FileId) -> bool {
+        self.folders.contains(&folder)
+    }
+
+    pub fn projects(&self) -> &[FileId] {
+        self.project.as_ref().map_or(self.folders, std::slice::from_ref)
+    }
+
+    pub fn has_project(self, project: FileId) -> bool {
+        self.projects().contains(&project)
+    }
+}
 
 impl<T: TablesMut> Step<'_, T> {
     /// Whether a change in `project` may take from the history of `file`, or add to it.
@@ -36,27 +65,44 @@ impl<T: TablesMut> Step<'_, T> {
         users
     }
 
-    /// The same, for work whose sender knew `folder` to be under the folders `known`.
-    pub(super) fn has_left_for_others(
-        &mut self,
-        op: &Op,
-        folder: FileId,
-        known: &[FileId],
-    ) -> bool {
+    /// The same, for work in `folder` whose sender knew that to be elsewhere.
+    pub(super) fn has_left_for_others(&mut self, op: &Op, folder: FileId, known: Known) -> bool {
         let Some(&to) = self.lineage(folder).ids.first() else { return false };
         // A whole project may have been moved into another.
         let is_project = |id: FileId| {
             self.tables.lineage(id).ids == [id]
                 || self.former_places(id).iter().any(|it| it.folder == FileId::ROOT)
         };
-        !known.contains(&to)
-            && known.iter().any(|&from| {
-                is_project(from)
+        !known.has_project(to)
+            && known.projects().iter().any(|&from| {
+                (known.project.is_some() || is_project(from))
                     && !is_purged(self.tables, from)
                     && self.new_readers(from, to).iter().any(|it| it.name != op.caller.user.name)
             })
             && self.may_write_in(op, folder)
-            && !self.leads_to_known(folder, known)
+            && !self.leads_to_known(folder, known.projects())
+    }
+
+    /// The deleted folder `old`, as it may come back in `project`. If it was deleted in another, that is
+    /// under the name that it took there, and without what it was given there.
+    pub(super) fn as_revived_in(&mut self, old: &Stored, project: FileId) -> Stored {
+        let (mut stored, id) = (old.clone(), old.entry.id);
+        let own = self.tables.project_of_stored(old);
+        if old.entry.parent == FileId::ROOT || !self.would_expose(own, project) {
+            return stored;
+        }
+        let mut places = self.former_places(id).into_iter();
+        let place = places.find(|it| self.lineage(it.folder).ids.first() == Some(&project));
+        if let Some(place) = place.or_else(|| self.place_on_arrival(id, own)) {
+            stored.entry.name = place.name;
+        }
+        let bare = |it: &Attributes| Attributes { xattrs: Default::default(), ..it.clone() };
+        stored.entry.attributes = bare(&old.entry.attributes);
+        for item in Vec::from_iter(self.tables.history_backwards(old)) {
+            let item = Version { attributes: bare(&item.attributes), ..item };
+            self.tables.put_row(&keys::history(id, item.number), &item);
+        }
+        stored
     }
 
     /// `new` as it is to be stored, if it is going to the trash.

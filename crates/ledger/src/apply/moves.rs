@@ -36,6 +36,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.tell_of_lost_source(op, &start, &from.at, Refusal::Stale);
             return Ok(Verdict::Done);
         }
+        let seen = self.as_known_to_mover(sent, &stored, seen, &site);
         let result = match (refused_by(sent), self.file_at(&site, &to.name)) {
             _ if !op.caller.may(Access::Viewer, site.file_project()) => {
                 Err(Refusal::NotFound.into())
@@ -74,6 +75,13 @@ impl<T: TablesMut> Step<'_, T> {
             {
                 self.move_twin(op, (from, &stored), &seen, (&site, to))
             }
+            (_, None)
+                if self.is_at(&stored, &start, &from.at.name)
+                    && self.would_share_unseen(op, sent, (&stored, &seen), &site) =>
+            {
+                self.require_move(op, sent, &stored, &from.at, (&site, &to.name))
+                    .and_then(|_| self.share_only(op, (from, &stored), &seen, (&site, to)))
+            }
             _ => {
                 let mut moved = stored.clone();
                 moved.entry.purpose = match stored.entry.purpose {
@@ -83,7 +91,7 @@ impl<T: TablesMut> Step<'_, T> {
                 };
                 let outdated = self.outdated_base_of_move(op, sent, &site, to, &seen);
                 let is_moving = self.is_at(&stored, &start, &from.at.name);
-                match (self.move_stored(op, moved, &from.at, (&site, &to.name), None), outdated) {
+                match (self.move_stored(op, sent, moved, &from.at, (&site, &to.name)), outdated) {
                     (Ok(moved), Some(base)) => {
                         Ok(self.succeed(op, to, to.folder, base, false).unwrap_or(moved))
                     }
@@ -179,7 +187,7 @@ impl<T: TablesMut> Step<'_, T> {
             if stored.entry.place() != *to && self.has_left_path(sent, &stored, Some(to)) {
                 return Err(Refusal::Moved.into());
             }
-            self.move_stored(op, stored.clone(), from, (&site, &to.name), sent.replaces_folder)
+            self.move_stored(op, sent, stored.clone(), from, (&site, &to.name))
         });
         self.tell_if_refused(op, &stored, None, result)
     }
@@ -219,24 +227,25 @@ impl<T: TablesMut> Step<'_, T> {
         result
     }
 
-    fn move_stored(
+    /// Returns whether there is anything to do.
+    fn require_move(
         &mut self,
         op: &Op,
-        old: Stored,
+        sent: &Submission,
+        old: &Stored,
         from: &Place,
         (site, name): (&Site, &Name),
-        replaces: Option<FileId>,
-    ) -> Result<Verdict, Stop> {
+    ) -> Result<bool, Stop> {
         let entry = &old.entry;
         op.caller.require(Access::Editor, self.project(entry))?;
         if !old.is_live() {
             return Err(Refusal::NotFound.into());
         }
         if site.folder() == entry.parent && *name == entry.name {
-            return Ok(Verdict::Committed { file: entry.id });
+            return Ok(false);
         }
         op.caller.require(Access::Editor, site.project(entry.id, entry.is_folder()))?;
-        if !self.site(from.folder).is_ok_and(|start| self.is_at(&old, &start, &from.name)) {
+        if !self.site(from.folder).is_ok_and(|start| self.is_at(old, &start, &from.name)) {
             return Err(Refusal::Moved.into());
         }
         if op.is_late {
@@ -250,10 +259,27 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if entry.is_folder() {
             self.require_depth(entry, site.ancestors.len())?;
-            self.require_same_case(&old, site)?;
+            self.require_same_case(old, site)?;
         }
-        self.require_movable(op, &old, site, name)?;
+        self.require_meant_crossing(sent, old, site)?;
+        self.require_movable(op, old, site, name)?;
         self.require_own_name(site.folder(), name)?;
+        Ok(true)
+    }
+
+    fn move_stored(
+        &mut self,
+        op: &Op,
+        sent: &Submission,
+        old: Stored,
+        from: &Place,
+        (site, name): (&Site, &Name),
+    ) -> Result<Verdict, Stop> {
+        let entry = &old.entry;
+        if !self.require_move(op, sent, &old, from, (site, name))? {
+            return Ok(Verdict::Committed { file: entry.id });
+        }
+        let replaces = sent.replaces_folder.filter(|_| entry.is_folder());
         if let Some(other) = self.occupant(site, name).filter(|it| it.entry.id != entry.id) {
             let is_empty = self.tables.first::<Stored>(&keys::children(other.entry.id)).is_none();
             if replaces != Some(other.entry.id) || !other.entry.is_folder() || !is_empty {

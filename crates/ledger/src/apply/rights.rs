@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 
 use super::folders::Site;
+use super::gate::Known;
 use super::projects::is_remade_as;
 use super::sources::part_of_work;
 use super::waiting::{places, subject};
@@ -56,7 +57,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn place_on_arrival(&self, folder: FileId, project: FileId) -> Option<Place> {
+    pub(super) fn place_on_arrival(&self, folder: FileId, project: FileId) -> Option<Place> {
         let row: (FileId, Place) = self.tables.row(&keys::place_on_arrival(folder))?;
         (row.0 == project).then_some(row.1)
     }
@@ -215,7 +216,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             return change;
         }
-        let change = self.as_left_behind(op, sent, known);
+        let change = self.as_left_behind(op, sent, Known::ends(submission));
         if let Err(Stop::Refused(refusal)) = &change {
             self.tell_by_known_path(op, submission, refusal);
         }
@@ -232,12 +233,13 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(None);
         }
         let sent = &submission.operation.change;
-        let known = &*self.known_as_they_are(folders_of(sent), &submission.ancestors);
-        // Where something goes is judged by what the sender knew of that end alone.
-        let (into, above_into) = (folders_of(sent).last(), submission.ancestors.clone());
-        let above_into = &*self.known_as_they_are(into.into_iter(), &above_into);
-        let ends = into.map(|it| (it, above_into)).into_iter();
-        let mut ends = folders_of(sent).map(|it| (it, known)).chain(ends);
+        let ([known, above_into], into) = (Known::ends(submission), folders_of(sent).last());
+        let folders = &*self.known_as_they_are(folders_of(sent), known);
+        let known = Known { folders, ..known };
+        let folders = &*self.known_as_they_are(into.into_iter(), above_into);
+        let above_into = Known { folders, ..above_into };
+        let start = folders_of(sent).next().map(|it| (it, known));
+        let mut ends = start.into_iter().chain(into.map(|it| (it, above_into)));
         let Some((left, known_above)) = ends.find(|it| self.has_left_for_others(op, it.0, it.1))
         else {
             return Ok(self.as_back_from_detour(op, sent));
@@ -245,7 +247,7 @@ impl<T: TablesMut> Step<'_, T> {
         // Its project is none any more, and the sender may make no other.
         let was_project =
             |id: &FileId| self.former_places(*id).iter().any(|it| it.folder == FileId::ROOT);
-        if known_above.iter().any(was_project)
+        if known_above.projects().iter().any(was_project)
             && !op.caller.user.may_create_projects()
             && self
                 .former(op, left, known_above)
@@ -294,12 +296,16 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(Some(change))
     }
 
-    /// `known`, without the project that `folders` are in now if the sender knew that as a folder of another.
+    /// For an earlier release's change: the folders that were known, without the project that `folders`
+    /// are in now if the sender knew that as a folder of another.
     fn known_as_they_are<'k>(
         &mut self,
         folders: impl Iterator<Item = FileId>,
-        known: &'k [FileId],
+        Known { folders: known, project }: Known<'k>,
     ) -> Cow<'k, [FileId]> {
+        if project.is_some() {
+            return known.into();
+        }
         let mut projects = Vec::from_iter(folders.map(|it| self.lineage(it).ids.first().copied()));
         projects.dedup();
         let was_folder = |it: &Place| it.folder != FileId::ROOT && known.contains(&it.folder);
@@ -336,27 +342,32 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// For a change in a folder where its sender may not write.
-    fn as_left_behind(&mut self, op: &Op, sent: &Change, known: &[FileId]) -> Result<Change, Stop> {
+    fn as_left_behind(
+        &mut self,
+        op: &Op,
+        sent: &Change,
+        [known, into]: [Known; 2],
+    ) -> Result<Change, Stop> {
         let mut change = sent.clone();
         match &mut change {
             Change::Put(put) => {
-                put.at.folder = self.stand_in(op, put.at.folder, known)?;
+                put.at.folder = self.stand_in(op, put.at.folder, into)?;
                 if let Some(mut from) = put.from.take() {
                     put.from = self.find_source(op, &mut from, known).is_ok().then_some(from);
                 }
             }
             Change::MakeFolder { place, .. } => {
-                place.folder = self.stand_in(op, place.folder, known)?
+                place.folder = self.stand_in(op, place.folder, into)?
             }
             Change::Move { from, to, .. } => {
                 self.find_source(op, from, known)?;
-                to.folder = self.stand_in(op, to.folder, known)?;
+                to.folder = self.stand_in(op, to.folder, into)?;
             }
             Change::Clear(seen) | Change::SetAttributes { of: seen, .. } => {
                 self.find_source(op, seen, known)?
             }
             Change::MoveFolder { folder, to, .. } if self.may_write_in(op, *folder) => {
-                to.folder = self.stand_in(op, to.folder, known)?;
+                to.folder = self.stand_in(op, to.folder, into)?;
             }
             Change::MoveFolder { folder, .. }
             | Change::DeleteFolder { folder, .. }
@@ -403,20 +414,20 @@ impl<T: TablesMut> Step<'_, T> {
         self.site(folder).ok().is_none_or(|site| op.caller.may(Access::Editor, site.file_project()))
     }
 
-    fn takes_work(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> bool {
+    fn takes_work(&mut self, op: &Op, folder: FileId, known: Known) -> bool {
         self.may_write_in(op, folder) && !self.has_left_for_others(op, folder, known)
     }
 
     /// Where the sender knew `folder`. It is held unless that was in another project, its own still.
-    fn former(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<Former, Hold> {
+    fn former(&mut self, op: &Op, folder: FileId, known: Known) -> Result<Former, Hold> {
         let lineage = self.lineage(folder);
-        let project = lineage.ids.first().filter(|it| !known.contains(it));
+        let project = lineage.ids.first().filter(|it| !known.has_project(**it));
         let (mut project, &last) =
             project.copied().zip(lineage.ids.last()).ok_or(Hold::Forbidden)?;
         let (mut id, mut below) = (last, Vec::new());
         for _ in 0..MAX_FOLDER_DEPTH {
             let places = self.former_places(id);
-            let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
+            let mut places = places.into_iter().filter(|it| known.has_folder(it.folder));
             if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
                 if !self.has_left_for_others(op, place.folder, known) {
                     return Ok(Former { place, below });
@@ -426,10 +437,10 @@ impl<T: TablesMut> Step<'_, T> {
                 (id, project) = (place.folder, self.lineage(place.folder).ids[0]);
                 continue;
             }
-            let first = self.place_on_arrival(id, project).filter(|it| known.contains(&it.folder));
+            let first = self.place_on_arrival(id, project).filter(|it| known.has_folder(it.folder));
             let place = first.or_else(|| Some(self.tables.stored(id)?.entry.place()));
             let Some(Place { folder, name }) = place.filter(|_| id != project) else { break };
-            below.splice(..0, known.contains(&id).then_some(name));
+            below.splice(..0, known.has_folder(id).then_some(name));
             id = folder;
         }
         self.unrecorded_place(op, last, known).ok_or(Hold::Forbidden)
@@ -437,19 +448,19 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// For a move that left no record: in the deepest folder that is still where the sender may write.
     /// The name that `folder` has now may be the closed project's secret.
-    fn unrecorded_place(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Option<Former> {
+    fn unrecorded_place(&mut self, op: &Op, folder: FileId, known: Known) -> Option<Former> {
         let depth = |&id: &FileId| {
             let lineage = self.lineage(id);
-            let is_open = known.contains(lineage.ids.first()?) && self.may_write_in(op, id);
+            let is_open = known.has_project(*lineage.ids.first()?) && self.may_write_in(op, id);
             is_open.then_some((lineage.ids.len(), id))
         };
-        let (_, above) = known.iter().filter_map(depth).max()?;
+        let (_, above) = known.folders.iter().filter_map(depth).max()?;
         let name = Name::new(format!("moved folder {}", &blake3::hash(&folder.0).to_hex()[..8]));
         Some(Former { place: Place { folder: above, name: name.ok()? }, below: Vec::new() })
     }
 
     /// The folder that takes the sender's work for `folder`. It is made if need be.
-    fn stand_in(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<FileId, Stop> {
+    fn stand_in(&mut self, op: &Op, folder: FileId, known: Known) -> Result<FileId, Stop> {
         if folder == FileId::ROOT || self.takes_work(op, folder, known) {
             return Ok(folder);
         }
@@ -475,9 +486,13 @@ impl<T: TablesMut> Step<'_, T> {
             id = folder;
         }
         // Its way is not on record, and the names that it has now may be the other project's secret.
-        let former = former
-            .map(|place| Former { place, below })
-            .or_else(|| self.unrecorded_place(op, deleted.entry.parent, &[own]));
+        let former = former.map(|place| Former { place, below }).or_else(|| {
+            self.unrecorded_place(
+                op,
+                deleted.entry.parent,
+                Known { folders: &[own], project: None },
+            )
+        });
         let former = former
             .filter(|it| it.place.folder != FileId::ROOT || op.caller.user.may_create_projects());
         let folder =
@@ -521,7 +536,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Has `seen` lead to where that version has landed. The rest of its folder is out of reach.
-    fn find_source(&mut self, op: &Op, seen: &mut Seen, known: &[FileId]) -> Result<(), Stop> {
+    fn find_source(&mut self, op: &Op, seen: &mut Seen, known: Known) -> Result<(), Stop> {
         if self.takes_work(op, seen.at.folder, known) {
             return Ok(());
         }

@@ -189,7 +189,7 @@ pub struct Unarchived {
 }
 
 /// Something that one person must be told.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Notice {
     /// Rises across the studio.
     pub number: u64,
@@ -200,8 +200,36 @@ pub struct Notice {
     /// Whose operation caused it.
     pub by: Author,
     pub kind: NoticeKind,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub part: Option<crate::PartOfWork>,
+    /// The one that `path` was in, from the ninth edition on. Not for a path that the user sent.
+    #[serde(default)]
+    pub project: Option<FileId>,
+}
+
+/// A row's fields go by position, so only the last ones can be left out.
+impl Serialize for Notice {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::SerializeStruct;
+        let has_project = self.project.is_some();
+        let has_part = self.part.is_some() || has_project;
+        let count = 7 + usize::from(has_part) + usize::from(has_project);
+        let mut row = serializer.serialize_struct("Notice", count)?;
+        row.serialize_field("number", &self.number)?;
+        row.serialize_field("user", &self.user)?;
+        row.serialize_field("time", &self.time)?;
+        row.serialize_field("file", &self.file)?;
+        row.serialize_field("path", &self.path)?;
+        row.serialize_field("by", &self.by)?;
+        row.serialize_field("kind", &self.kind)?;
+        if has_part {
+            row.serialize_field("part", &self.part)?;
+        }
+        if has_project {
+            row.serialize_field("project", &self.project)?;
+        }
+        row.end()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -265,6 +293,11 @@ pub enum NoticeKind {
     HistoryLost,
     #[error("was deleted while it was still being recorded, so it was kept")]
     StillRecorded,
+    #[error(
+        "had work in it that its mover had not seen, so only the version that they had went to the \
+         other project; the rest is here, or in the trash"
+    )]
+    MovedInPart,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

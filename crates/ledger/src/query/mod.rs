@@ -26,7 +26,8 @@ use crate::tenure::{collection, is_purged};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Cursor, DrivePath, Entry, FileId, Invitation,
-    Located, Page, Query, Refusal, Reservation, Tables, Unarchived, User, Version, WarmOrder, keys,
+    Located, Notice, Page, Query, Refusal, Reservation, Tables, Unarchived, User, Version,
+    WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -82,9 +83,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Reservations { from } => Answer::Reservations(
             tables.page(keys::RESERVATIONS, from).keep(|it: &Reservation| view.sees(it.scope)),
         ),
-        Query::Notices { after } => {
-            Answer::Notices(tables.page(&keys::notices(&caller.user.name), &past(*after)).items)
-        }
+        Query::Notices { after } => Answer::Notices(view.notices(*after)),
         Query::Knows(position) => Answer::Knows(knows(tables, *position)),
         Query::Undecided { ops, .. } if ops.len() > MAX_LISTED_IDS => {
             return Err(Refusal::Invalid(format!("ask about {MAX_LISTED_IDS} operations at most")));
@@ -278,6 +277,20 @@ impl<T: Tables> View<'_, T> {
         let found = self.find(folder).filter(|it| it.deleted.is_none() && it.entry.is_folder());
         let children = keys::children(found.ok_or(Refusal::NotFound)?.entry.id);
         Ok(self.tables.page(&children, from).filter_map(|stored: Stored| Some(stored.entry)))
+    }
+
+    /// The next that name no project which the asker has lost. None only at the end.
+    fn notices(&self, after: u64) -> Vec<Notice> {
+        let user = &self.caller.user;
+        let is_shown = |it: &Notice| match it.project {
+            Some(project) => user.access(project).is_some(),
+            None => user.may_create_projects() || self.sees(it.file),
+        };
+        let mut page = Page { items: Vec::new(), next: Some(past(after)) };
+        while let Some(from) = page.next.as_ref().filter(|_| page.items.is_empty()) {
+            page = self.tables.page(&keys::notices(&user.name), from).keep(is_shown);
+        }
+        page.items
     }
 
     fn conflicts(&self, under: FileId, from: &Cursor) -> Result<Page<Located>, Refusal> {

@@ -1,5 +1,6 @@
 //! Nothing leaves a project, unless a member moves that very thing. The guest has only `/film`.
 
+mod crossing;
 mod random;
 
 use std::collections::BTreeSet;
@@ -53,6 +54,11 @@ fn frozen_for_guest(studio: &Studio) -> Vec<FrozenEntry> {
     all
 }
 
+fn notices_for_guest(studio: &Studio) -> Vec<Notice> {
+    let Ok(Answer::Notices(all)) = studio.ask(GUEST, Query::Notices { after: 0 }) else { panic!() };
+    all
+}
+
 fn tags_of(studio: &Studio, file: FileId) -> Vec<u8> {
     let contents = studio.history(file).into_iter().flatten();
     contents.filter_map(|it| Some(it.blocks()?.root.0[0])).collect()
@@ -71,6 +77,21 @@ fn way_to(studio: &Studio, folder: FileId) -> (Vec<FileId>, DrivePath) {
     (ids, DrivePath(names))
 }
 
+fn project_of(studio: &Studio, folder: FileId) -> FileId {
+    way_to(studio, folder).0.get(1).copied().unwrap_or(FileId::ROOT)
+}
+
+fn labelling(entry: &Entry, tag: u8) -> Change {
+    let label = (ByteBuf::from("user.label"), Some(ByteBuf::from([tag])));
+    let patch = AttributePatch { xattrs: [label].into(), ..Default::default() };
+    match entry.is_folder() {
+        true => Change::SetFolderAttributes { folder: entry.id, patch },
+        false => {
+            Change::SetAttributes { of: Seen { at: entry.place(), version: entry.made_by }, patch }
+        }
+    }
+}
+
 /// As a workstation queues it, with what it knows of the tree now.
 fn queued(studio: &mut Studio, change: impl Into<Change>) -> Submission {
     let mut sent = studio.submission(change);
@@ -80,11 +101,32 @@ fn queued(studio: &mut Studio, change: impl Into<Change>) -> Submission {
         | Change::MoveFolder { from, to, .. } => (Some(from.clone()), Some(to.clone())),
         Change::Clear(seen) => (Some(seen.at.clone()), None),
         Change::DeleteFolder { folder, .. } => (Some(studio.file(*folder).entry.place()), None),
-        Change::MakeFolder { place: at, .. } | Change::Succeed { at, .. } => {
-            (None, Some(at.clone()))
-        }
+        Change::MakeFolder { place: at, .. }
+        | Change::Succeed { at, .. }
+        | Change::SetAttributes { of: Seen { at, .. }, .. } => (None, Some(at.clone())),
         _ => (None, None),
     };
+    let own = match sent.operation.change {
+        Change::SetFolderAttributes { folder, .. } => Some(folder),
+        _ => None,
+    };
+    sent.ancestors.extend(own.into_iter().flat_map(|it| way_to(studio, it).0));
+    let ends = Vec::from_iter(from.iter().chain(&to).map(|it| it.folder).chain(own));
+    if let Some((first, last)) = ends.first().zip(ends.last()) {
+        let mut meant = Meant::new(project_of(studio, *first), project_of(studio, *last));
+        if let Change::Move { from, .. } = &sent.operation.change
+            && meant.from != meant.to
+        {
+            let (folder, from, name) = (from.at.folder, Cursor::default(), &from.at.name);
+            let Ok(Answer::List(page)) = studio.ask(HUB, Query::List { folder, from }) else {
+                panic!()
+            };
+            let file = page.items.into_iter().find(|it| it.name == *name).unwrap();
+            let heard = Some(VersionId(file.id, file.version));
+            meant.shared = Some(Shared { heard, attributes: file.attributes }.into());
+        }
+        sent.meant = Some(meant);
+    }
     if let Some(from) = from {
         let (ids, mut path) = way_to(studio, from.folder);
         path.0.push(from.name);

@@ -1,5 +1,8 @@
-//! Two members of both projects and the guest work on what they see, and their changes reach the hub
-//! late. Every file and version in the guest's reach must have been put in `/film` on purpose.
+//! Two members of every project and the guest work on what they see, and their changes reach the hub
+//! late. Meanwhile folders and projects move, snapshots are taken, and the guest's rights change. Every
+//! file, version, name and attribute in the guest's reach must have been meant for them.
+
+use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -10,26 +13,45 @@ use super::*;
 const SEEDS: u64 = 120;
 const STEPS: u8 = 90;
 
-/// A change on its way, and what its sender meant by it.
+/// What may be a secret. Each step has a tag, which it puts in a content, a name or an attribute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Thing {
+    Tag(u8),
+    File(FileId),
+}
+
+/// A change on its way, and what its sender means to put in which project.
 struct Pending {
     by: MachineId,
     sent: Submission,
-    is_for_film: bool,
-    /// It was in `/closed`, and the sender moves it to `/film`.
-    shares: Option<FileId>,
+    project: FileId,
+    things: BTreeSet<Thing>,
 }
 
 struct World {
     studio: Studio,
     dice: SmallRng,
+    /// As release 1 queued them, changes do not name their projects. So those stay as they are.
+    is_release_1: bool,
     /// Every state that a file has had. A program may still hold any of them.
     loaded: Vec<Entry>,
     pending: Vec<Pending>,
-    /// The tags that the guest may come to see.
-    public: BTreeSet<u8>,
-    shared_files: BTreeSet<FileId>,
-    /// Those that were ever made for `/closed`.
-    private_files: BTreeSet<FileId>,
+    /// Of the guest.
+    projects: BTreeSet<FileId>,
+    /// What has been in each of the others. A grant shares it.
+    closed: BTreeMap<FileId, BTreeSet<Thing>>,
+    public: BTreeSet<Thing>,
+    made: BTreeSet<Thing>,
+    steps: Vec<String>,
+}
+
+fn in_name(name: &Name) -> Option<Thing> {
+    let text = name.to_string();
+    text.strip_prefix('n')?.split(' ').next()?.parse().ok().map(Thing::Tag)
+}
+
+fn in_attributes(attributes: &Attributes) -> impl Iterator<Item = Thing> {
+    attributes.xattrs.values().map(|it| Thing::Tag(it[0]))
 }
 
 impl World {
@@ -40,8 +62,28 @@ impl World {
         files(&self.studio, by, question).into_iter().map(|it| it.entry).collect()
     }
 
-    fn is_in_film(&self, id: FileId) -> bool {
-        way_to(&self.studio, id).0[1] == self.studio.project
+    /// All but its name.
+    fn things_in(&self, file: FileId) -> Vec<Thing> {
+        let question = Query::History { file, from: Cursor::default() };
+        let Ok(Answer::History(page)) = self.studio.ask(HUB, question) else { panic!() };
+        let mut things = vec![Thing::File(file)];
+        for Version { content, attributes, .. } in page.items {
+            things.extend(content.and_then(|it| it.blocks()).map(|it| Thing::Tag(it.root.0[0])));
+            things.extend(in_attributes(&attributes));
+        }
+        things
+    }
+
+    /// What a move of `top` takes along, as far as anyone can see now.
+    fn things_under(&self, top: &Entry) -> BTreeSet<Thing> {
+        let mut things = BTreeSet::from_iter(self.things_in(top.id));
+        let question = Query::Tree { under: top.id, from: Cursor::default() };
+        let below = top.is_folder().then(|| files(&self.studio, HUB, question));
+        for Located { entry, .. } in below.into_iter().flatten().filter(|it| it.entry.id != top.id)
+        {
+            things.extend(self.things_in(entry.id).into_iter().chain(in_name(&entry.name)));
+        }
+        things
     }
 
     fn queue(&mut self, tag: u8) -> Option<()> {
@@ -49,12 +91,14 @@ impl World {
         let (folders, live): (Vec<_>, Vec<_>) =
             self.all(by, false).into_iter().partition(Entry::is_folder);
         let (trash, dice) = (self.all(by, true), &mut self.dice);
-        let (into, other) = (folders.choose(dice)?.id, folders.choose(dice)?.id);
+        let (into, other) = (folders.choose(dice)?.id, folders.choose(dice)?);
         let inner = Vec::from_iter(folders.iter().filter(|it| it.parent != FileId::ROOT));
-        let (file_name, folder_name) = (["a", "b"].choose(dice)?, ["c", "d", "e"].choose(dice)?);
+        let own = &*format!("n{tag}");
+        let (file_name, folder_name) =
+            (*["a", "b", own].choose(dice)?, *["c", "d", own].choose(dice)?);
         let (file, folder) = (live.choose(dice), inner.choose(dice).copied());
         let (fresh, mut moved) = (self.studio.creation(into, file_name, tag), None);
-        let change: Change = match dice.random_range(0..20) {
+        let change: Change = match dice.random_range(0..if self.is_release_1 { 26 } else { 32 }) {
             0..3 => fresh.into(),
             3..6 => Put { new_file: fresh.new_file, ..save_of(file?, tag) }.into(),
             // A program saves what it loaded long ago, at that name or in whatever has its folder's path.
@@ -68,80 +112,165 @@ impl World {
                 Put { base, at, replaced, ..fresh }.into()
             }
             10 => Put { kind: SaveKind::Unfinished, ..fresh }.into(),
-            11 | 12 => rename_of(moved.insert(file?), into, file_name),
-            13 | 14 => rename_of(moved.insert(folder?), into, folder_name),
-            15 => delete_of(file?),
-            16 if dice.random_bool(0.3) => delete_of(folder?),
-            16 => self.studio.making(into, folder_name).1,
-            17 => Change::Succeed {
+            11..14 => rename_of(moved.insert(file?), into, file_name),
+            14..18 => rename_of(moved.insert(folder?), into, folder_name),
+            18 => delete_of(file?),
+            19 => delete_of(folder?),
+            20 | 21 => self.studio.making(into, folder_name).1,
+            22 => Change::Succeed {
                 at: file?.place(),
-                replaced: other,
+                replaced: other.id,
                 base: self.loaded.choose(dice)?.made_by,
             },
-            18 => Change::Restore { file: trash.choose(dice)?.id, version: 1, base: None },
-            _ => resolve_of(live.iter().find(|it| it.is_conflicted())?, Keep::Current),
+            23 => Change::Restore { file: trash.choose(dice)?.id, version: 1, base: None },
+            24 => resolve_of(live.iter().find(|it| it.is_conflicted())?, Keep::Current),
+            25 => {
+                self.studio.take_snapshot(tag.into(), into);
+                self.studio.do_chores();
+                return None;
+            }
+            26 => labelling(file?, tag),
+            27 => labelling(folder?, tag),
+            _ if by == GUEST => return None,
+            28 => rename_of(moved.insert(folder?), FileId::ROOT, own),
+            29 => rename_of(moved.insert(other), into, folder_name),
+            _ => {
+                self.change_rights(project_of(&self.studio, into));
+                return None;
+            }
         };
-        let to = if let Change::Put(put) = &change { put.at.folder } else { into };
-        let is_for_film = self.is_in_film(to);
-        let shares = moved.map(|it| it.id).filter(|it| is_for_film && !self.is_in_film(*it));
-        let sent = queued(&mut self.studio, change);
-        self.pending.push(Pending { by, sent, is_for_film, shares });
-        Some(())
-    }
-
-    fn send(&mut self, at: usize) -> Change {
-        let Pending { by, sent, is_for_film, shares } = self.pending.remove(at);
-        let change = sent.operation.change.clone();
-        let mut going = self.all(HUB, false);
-        going.retain(|it| shares.is_some_and(|top| way_to(&self.studio, it.id).0.contains(&top)));
-        let mut going = Vec::from_iter(going.iter().map(|it| it.id));
-        // A file that meets another at its new name leaves the version that was seen as a side.
-        going.extend(shares.filter(|_| matches!(change, Change::Move { .. })));
-        let tags = Vec::from_iter(going.iter().flat_map(|it| tags_of(&self.studio, *it)));
-
-        if self.studio.resend(by, &sent).is_ok_and(|it| it.file().is_some()) {
-            self.public.extend(tags);
-            self.shared_files.extend(going);
-        }
+        let mut things = BTreeSet::from([Thing::Tag(tag)]);
         match &change {
-            Change::Put(put) if is_for_film => {
-                self.public.extend(put.content.blocks().map(|it| it.root.0[0]))
-            }
-            Change::Put(put) => _ = self.private_files.insert(put.new_file),
-            Change::MakeFolder { folder, .. } if !is_for_film => {
-                _ = self.private_files.insert(*folder)
-            }
+            Change::Put(put) => things.extend(
+                in_name(&put.at.name)
+                    .into_iter()
+                    .chain([Thing::File(put.new_file)])
+                    .chain(in_attributes(&put.attributes)),
+            ),
+            Change::MakeFolder { folder, .. } => _ = things.insert(Thing::File(*folder)),
             _ => {}
         }
-        let mut new = self.all(HUB, false);
-        new.retain(|it| !it.is_folder() && !self.loaded.contains(it));
-        self.loaded.extend(new);
-        change
+        self.made.extend(&things);
+        things.extend(moved.map(|it| self.things_under(it)).unwrap_or_default());
+        let mut sent = queued(&mut self.studio, change);
+        let Meant { from, to, .. } = *sent.meant.as_ref().unwrap_or(&Meant::new(into, into));
+        let is_crossing = from != to && moved.is_some_and(Entry::is_folder);
+        // Such a rename waits for the hub, and gives up if that goes away.
+        let is_prompt = is_crossing && (self.is_release_1 || self.dice.random_bool(0.8));
+        sent.meant.iter_mut().for_each(|it| it.is_overdue = is_crossing && !is_prompt);
+        sent.meant.take_if(|_| self.is_release_1);
+        let by = if is_crossing && [from, to].contains(&FileId::ROOT) { HUB } else { by };
+        let project = moved.filter(|_| to == FileId::ROOT).map_or(to, |it| it.id);
+        self.pending.push(Pending { by, sent, project, things });
+        is_prompt.then(|| self.send(self.pending.len() - 1))
     }
+
+    fn change_rights(&mut self, project: FileId) {
+        let had = self.projects.take(&project).is_some();
+        grant(&mut self.studio, project, (!had).then_some(Access::Editor));
+        if !had {
+            self.projects.insert(project);
+            self.public.extend(self.closed.remove(&project).unwrap_or_default());
+        }
+        self.check(&format!("{project:?} is {}", if had { "closed" } else { "shared" }));
+    }
+
+    /// A workstation's move of a file goes before whatever it did afterwards.
+    fn send_any(&mut self) {
+        let at = self.dice.random_range(0..self.pending.len());
+        let is_ahead = |it: &Pending| {
+            it.by == self.pending[at].by && matches!(it.sent.operation.change, Change::Move { .. })
+        };
+        self.send(self.pending[..at].iter().position(is_ahead).unwrap_or(at));
+    }
+
+    fn send(&mut self, at: usize) {
+        let Pending { by, sent, project, things } = self.pending.remove(at);
+        let verdict = self.studio.resend(by, &sent);
+        if verdict.as_ref().is_ok_and(|it| it.file().is_some()) {
+            // A folder that becomes a project again may have lost its old members.
+            let Ok(Answer::Rights(guest)) = self.studio.ask(GUEST, Query::Rights) else { panic!() };
+            self.projects.retain(|it| guest.access(*it).is_some());
+            match by == GUEST || self.projects.contains(&project) {
+                true => self.public.extend(things),
+                false => self.closed.entry(project).or_default().extend(things),
+            }
+        }
+        let (under, from) = (FileId::ROOT, Cursor::default());
+        let mut all = files(&self.studio, HUB, Query::Tree { under, from });
+        if let Ok(Verdict::Kept { file, .. }) = verdict {
+            all.push(self.studio.file(file));
+        }
+        for Located { entry, deleted, .. } in all {
+            let project = project_of(&self.studio, entry.id);
+            if !self.projects.contains(&project) {
+                let things = self.things_in(entry.id).into_iter().chain(in_name(&entry.name));
+                self.closed.entry(project).or_default().extend(things);
+            }
+            if !entry.is_folder() && deleted.is_none() && !self.loaded.contains(&entry) {
+                self.loaded.push(entry);
+            }
+        }
+        self.check(&format!("{by:?} {:?} for {project:?}: {verdict:?}", sent.operation.change));
+    }
+
+    fn check(&mut self, step: &str) {
+        self.steps.push(step.into());
+        let mut reached = BTreeSet::new();
+        for file in in_guests_reach(&self.studio).0 {
+            reached.extend(self.things_in(file));
+            reached.extend(self.studio.file(file).path.0.iter().filter_map(in_name));
+        }
+        for FrozenEntry { name, attributes, version, .. } in frozen_for_guest(&self.studio) {
+            reached.extend(in_name(&name).into_iter().chain(in_attributes(&attributes)));
+            reached.extend(version.map(|it| Thing::File(it.0)));
+        }
+        let notices = notices_for_guest(&self.studio);
+        reached.extend(notices.iter().flat_map(|it| &it.path.0).filter_map(in_name));
+        reached.retain(|it| self.made.contains(it) && !self.public.contains(it));
+        assert!(reached.is_empty(), "{}\nshows {reached:?}", self.steps.join("\n"));
+        let is_lost = |it: &&Notice| it.project.is_some_and(|it| !self.projects.contains(&it));
+        assert_eq!(notices.iter().find(is_lost), None, "{step}");
+    }
+}
+
+fn work_at_random(is_release_1: bool, part: u64) {
+    (0..SEEDS).filter(|it| it % 4 == part).for_each(|seed| {
+        let (mut studio, _, cut) = studio();
+        studio.folder(A, studio.project, "c");
+        studio.folder(A, cut.id, "d");
+        let (loaded, pending, closed, public, made, steps) = Default::default();
+        let (dice, projects) = (SmallRng::seed_from_u64(seed), [studio.project].into());
+        let mut world = World {
+            studio,
+            dice,
+            is_release_1,
+            loaded,
+            pending,
+            projects,
+            closed,
+            public,
+            made,
+            steps,
+        };
+        world.steps.push(format!("seed {seed}"));
+        // The longer the queues, the more of the others' changes each one misses.
+        let haste = [0.6, 0.45, 0.3][seed as usize % 3];
+        for tag in 1..=STEPS {
+            world.queue(tag);
+            while !world.pending.is_empty() && (tag == STEPS || world.dice.random_bool(haste)) {
+                world.send_any();
+            }
+        }
+    })
 }
 
 #[test]
 fn all_that_an_outsider_can_reach_was_put_in_their_project_on_purpose() {
-    for seed in 0..SEEDS {
-        let (mut studio, ..) = studio();
-        studio.folder(A, studio.project, "c");
-        let (loaded, pending, public, shared_files, private_files) = Default::default();
-        let dice = SmallRng::seed_from_u64(seed);
-        let mut world =
-            World { studio, dice, loaded, pending, public, shared_files, private_files };
-        for tag in 1..=STEPS {
-            world.queue(tag);
-            while !world.pending.is_empty() && world.dice.random_bool(0.6) {
-                let at = world.dice.random_range(0..world.pending.len());
-                let change = world.send(at);
-                let (ids, tags) = in_guests_reach(&world.studio);
-                let leaked = Vec::from_iter(tags.difference(&world.public));
-                assert!(leaked.is_empty(), "seed {seed}: {change:?} shows {leaked:?}");
-                let is_private = |it: &&FileId| {
-                    world.private_files.contains(it) && !world.shared_files.contains(it)
-                };
-                assert_eq!(ids.iter().find(is_private), None, "seed {seed}: {change:?}");
-            }
-        }
-    }
+    std::thread::scope(|s| (0..4).for_each(|it| _ = s.spawn(move || work_at_random(false, it))));
+}
+
+#[test]
+fn so_it_is_with_the_queues_of_release_1() {
+    work_at_random(true, 0);
 }

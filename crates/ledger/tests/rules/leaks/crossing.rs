@@ -1,0 +1,115 @@
+//! Queued moves that meet a colleague's work, and what a change says of its projects.
+
+use super::*;
+
+#[test]
+fn z128_a_queued_move_shares_only_the_version_that_its_mover_had() {
+    for is_release_1 in [false, true] {
+        let (mut studio, closed, _) = studio();
+        let (brief, film) = (studio.create(A, closed, "brief", 1), studio.project);
+        let mut sent = queued(&mut studio, rename_of(&brief, film, "brief"));
+        sent.meant.take_if(|_| is_release_1);
+        studio.commit(B, save_of(&brief, SECRET));
+        let shared = studio.resend(A, &sent).unwrap().file().unwrap();
+        assert_eq!(tags_of(&studio, shared), [1]);
+        assert_eq!(studio.file(brief.id).path.to_string(), "/closed/brief");
+        assert!([A, B].iter().all(|it| studio.notices(*it).contains(&NoticeKind::MovedInPart)));
+        // The mover goes on from what she moved.
+        let at = Place { folder: film, name: name("brief") };
+        assert_eq!(studio.commit(A, Put { at, ..save_of(&brief, 2) }).id, shared);
+        assert_private(&studio);
+    }
+}
+
+#[test]
+fn z128_it_takes_the_whole_file_if_its_mover_had_that_or_nobody_gains_by_it() {
+    for has_guest in [false, true] {
+        let (mut studio, closed, _) = studio();
+        let (first, film) = (studio.create(B, closed, "brief", 1), studio.project);
+        let brief = studio.commit(B, save_of(&first, 2));
+        let sent = queued(&mut studio, rename_of(&brief, film, "brief"));
+        if !has_guest {
+            grant(&mut studio, film, None);
+            studio.commit(B, save_of(&brief, 3));
+        }
+        assert_eq!(studio.resend(A, &sent), Ok(Verdict::Committed { file: brief.id }));
+        assert_eq!(studio.file(brief.id).path.to_string(), "/film/brief");
+    }
+}
+
+#[test]
+fn z128_nor_does_it_share_a_later_attribute() {
+    let (mut studio, closed, _) = studio();
+    let (brief, film) = (studio.create(A, closed, "brief", 1), studio.project);
+    let sent = queued(&mut studio, rename_of(&brief, film, "brief"));
+    studio.commit(B, labelling(&brief, SECRET));
+    let shared = studio.resend(A, &sent).unwrap().file().unwrap();
+    assert!(studio.file(shared).entry.attributes.xattrs.is_empty());
+    assert!(studio.file(brief.id).deleted.is_some());
+}
+
+#[test]
+fn z128_a_folders_move_that_its_program_gave_up_on_shares_nothing() {
+    let (mut studio, _, cut) = studio();
+    let film = studio.project;
+    let mut sent = queued(&mut studio, rename_of(&cut, film, "cut"));
+    sent.meant.as_mut().unwrap().is_overdue = true;
+    studio.create(B, cut.id, "fees", SECRET);
+    assert!(matches!(studio.resend(A, &sent), Ok(Verdict::Refused(_))));
+    assert_private(&studio);
+}
+
+#[test]
+fn z127_a_move_into_a_closed_project_does_not_follow_that_into_the_open_one() {
+    let (mut studio, closed, _) = studio();
+    let (film, project) = (studio.project, studio.file(closed).entry);
+    let file = studio.create(A, film, "x", 1);
+    let sent = queued(&mut studio, rename_of(&file, closed, "title"));
+    studio.commit(HUB, rename_of(&project, film, "closed"));
+    studio.resend(A, &sent).unwrap();
+    assert_eq!(studio.file(file.id).path.to_string(), "/closed/title");
+}
+
+#[test]
+fn z120_a_stand_in_is_made_in_no_folder_that_has_become_a_project() {
+    let (mut studio, _, cut) = studio();
+    let audio = studio.folder(A, cut.id, "audio");
+    let save = studio.creation(audio.id, "mix", SECRET);
+    let save = queued(&mut studio, save);
+    studio.commit(B, rename_of(&audio, studio.project, "audio"));
+    studio.commit(HUB, rename_of(&cut, FileId::ROOT, "cut"));
+    grant(&mut studio, cut.id, Some(Access::Viewer));
+    let file = studio.resend(A, &save).unwrap().file().unwrap();
+    assert_eq!(studio.file(file).path.to_string(), "/closed/cut/audio/mix");
+}
+
+#[test]
+fn a_folder_that_was_deleted_in_a_closed_project_comes_back_without_what_it_got_there() {
+    let (mut studio, closed, _) = studio();
+    let outer = studio.folder(A, studio.project, "outer");
+    let inner = studio.folder(A, outer.id, "inner");
+    let save = studio.creation(inner.id, "late", 1);
+    let save = queued(&mut studio, save);
+    let outer = studio.commit(B, rename_of(&outer, closed, "outer"));
+    let secret = studio.commit(B, rename_of(&inner, outer.id, "title"));
+    studio.commit(B, labelling(&secret, SECRET));
+    studio.commit(B, delete_of(&secret));
+    studio.commit(B, rename_of(&outer, studio.project, "outer"));
+    let file = studio.resend(A, &save).unwrap().file().unwrap();
+    assert_eq!(studio.file(file).path.to_string(), "/film/outer/inner/late");
+    assert!(studio.file(inner.id).entry.attributes.xattrs.is_empty());
+}
+
+#[test]
+fn z130_notices_name_no_project_that_their_user_has_lost() {
+    let (mut studio, closed, _) = studio();
+    grant(&mut studio, closed, Some(Access::Editor));
+    for folder in [closed, studio.project] {
+        let file = studio.create(GUEST, folder, "doc", 1);
+        studio.commit(B, save_of(&file, 2));
+        studio.conflict(GUEST, save_of(&file, 3));
+    }
+    grant(&mut studio, closed, None);
+    let paths = Vec::from_iter(notices_for_guest(&studio).iter().map(|it| it.path.to_string()));
+    assert_eq!(paths, ["/film/doc"]);
+}
