@@ -32,6 +32,22 @@ That reads every user's row, but only for a change whose folder or file has chan
 My first version counted the sender as a new reader, which held her save for good once she had lost the old project. An existing test showed that.
 Reading found another route: `rushes sync` added the folder that it was given to the ancestors of queued work, which made the hub take the new project for the one that was meant.
 
+## A change names its projects
+
+A tester found eight more leaks in 45 minutes. Most had one cause: the hub *guessed* what a sender had known, from the folders above both ends of its change, and from where those had been since.
+Each guess failed once a folder became a project, or a project a folder. Two patches to the guess each left the next case open.
+
+| Option | Why not |
+|---|---|
+| Send each end's folders apart | The hub would still have to guess which of them was the project |
+| Send the log position that the sender had, and replay from there | The hub keeps no old trees, and versions have no position |
+| **Send each end's project, and for a move between two the last version heard and the attributes** | Chosen: `Meant`. The gate compares that with where the change would land |
+
+A queue of release 1 gets these at its first start, if the view is still as it was when each change was made. Otherwise the old guess is used.
+
+A move that would share more than its mover had could be refused. Instead the version that was seen becomes a new file, and the rest stays. That is how it ends if the move reaches the hub first, so the order does not matter.
+A folder's move cannot be split so. While its program waits, any save that commits first is as if made just before the call. Once the program has had an error, the move gives no new readers.
+
 ## What is deleted
 
 | Option | Why not |
@@ -48,7 +64,7 @@ Rows encode their fields by position. I missed that, and the new field was read 
 ## Left
 
 - A file that is open while a colleague moves its folder goes with the folder, even if it has never been saved.
-- A move takes a file's whole history along, and any save that had not yet reached the mover.
+- A folder's move takes any save that commits while it is on its way.
 - A folder that release 1 had already moved keeps its trash in the new project. The changelog says how to look.
 
 ## The check

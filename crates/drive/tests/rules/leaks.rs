@@ -145,12 +145,13 @@ fn work_at_random(is_stirred: bool) {
                 // It stays open, and so goes wherever its folder does.
                 5 => _ = desk.open_empty(&process(), &format!("{into}/log{step}")),
                 6 => {
-                    let file = desk.names(into).into_iter().find(|it| it.starts_with('f'));
+                    let file = desk.list(into).into_iter().flatten().find(|it| it.starts_with('f'));
                     file.inspect(|it| _ = desk.unlink(&format!("{into}/{it}")));
                     desk.sync();
                 }
                 14..17 => {
-                    let files = desk.names(other).into_iter().filter(|it| it.starts_with('f'));
+                    let files =
+                        desk.list(other).into_iter().flatten().filter(|it| it.starts_with('f'));
                     if let Some(file) = Vec::from_iter(files).choose(&mut dice) {
                         let (from, to) = (format!("{other}/{file}"), format!("{into}/f{name}"));
                         _ = desk.rename(&process(), &from, &to);
