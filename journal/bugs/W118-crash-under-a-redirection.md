@@ -13,12 +13,14 @@
 None of those was built.
 
 **Fix, in release 2.** The record says when a command has closed a shell's file with nothing written since. After a crash those bytes become a conflict, as nobody can say whether they are whole.
-So do the bytes that a shell has written itself, as by `echo`, since it will ignore the error too. Those are spooled before the write is answered: a small write is otherwise held in memory for 10 ms, which is the whole of the window.
-Test: `takeover::w118_*` and `unnoticed::w118_*`.
+Test: `takeover::w118_*`.
 
-A command that is still writing gets EIO, and its half stays unfinished. Making a conflict of that too was rejected, as the job's next run would then be only a side.
+**What a shell writes itself,** as by `echo`, is kept as unfinished. It also becomes a conflict if the file is then closed with no write refused, since the script has heard nothing. A lock file never does.
+Its first 4 KiB are spooled before each write is answered. A small write is otherwise held in memory for 10 ms, which is the whole of the window. Test: `unnoticed::w118_*`.
 
-**Cost.** A shell's small write makes a spool file. Each new writer of a shell's file costs one look at `/proc`.
+**A wrong turn (Z161).** At first those bytes became a conflict at the takeover. A tester showed that one crash then froze every running script's log and lock file, so the job's retry failed at every desk. Spooling every write had also made a loop of 20,000 echoes four times as slow.
+
+**Left.** A second takeover before that close leaves the bytes as unfinished. A shell's `>>` can be too new for the disk to know of, and then there is only a notice.
 
 ## A handle that had not written
 

@@ -31,6 +31,8 @@ pub use state::Programs;
 pub use state::bases::Emptier;
 pub use state::behind::Guarded;
 pub use state::drafts::*;
+pub use state::parting::PartingOfPrograms;
+pub use state::writers::released as release_1;
 pub use state::writers::{Cut, Handle, Unsaved};
 use terms::*;
 pub use undoing::{Comparison, compare_blocks, undoes};

@@ -190,11 +190,12 @@ pub(crate) fn recover(
     let data_lock = lock_data_folder(data)?;
     let (local, errands) = Local::open(data, enrolment.member.id, settings)?;
     let archive = Archive::load(&local.journal)?;
-    local.with_drive(|drive, _| drive.take_over(handover));
+    local.with_drive(|drive, now| drive.take_over(now, handover));
     carried.iter().for_each(|it| local.take_up(it));
     local
         .finish_recovery(&archive.snapshots())
         .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
+    local.with_drive(|drive, _| drive.keep_shells_files(handover));
     local.with_drive(|drive, now| drive.resume_leases(now, handover));
     Ok((data_lock, local, errands, archive))
 }

@@ -88,12 +88,16 @@ pub struct Handover {
     pub(crate) in_reach: BTreeSet<MachineId>,
     pub(crate) sweeps: BTreeMap<(Option<FileId>, ProcessId), OpId>,
     pub(crate) untold: BTreeMap<u64, Untold>,
+    /// From [`crate::Drive::parting`], if the last process has made way for this very one.
+    pub parting: Vec<u8>,
     /// That has no entries at all.
     pub is_release_1s: bool,
     /// No new node may be numbered as these are.
     pub(crate) spares_in_use: Vec<NodeId>,
     /// Files that a command had written and closed, while its shell still had them. No entry says so.
     pub left_by_commands: Vec<NodeId>,
+    /// Likewise, those that a shell had written itself.
+    pub left_by_shells: Vec<NodeId>,
 }
 
 impl Handover {
@@ -143,9 +147,11 @@ impl Handover {
             in_reach,
             sweeps,
             untold,
+            parting: _,
             is_release_1s: _,
             spares_in_use: _,
             left_by_commands: _,
+            left_by_shells: _,
         } = self;
         (bound.iter().map(|(file, node)| Bound(*file, Some(*node))))
             .chain(self.merges().map(|(from, into)| Merged(from, Some(into))))

@@ -3,8 +3,9 @@
 use std::io;
 
 use rushes_format::{FileRef, codec};
-use rushes_ledger::{AttributePatch, Base, FileId, Name, Purpose, SaveKind};
-use rushes_programs::{Draft, Handle, Live};
+use rushes_ledger::{AttributePatch, Base, FileId, Name, OpId, Purpose, SaveKind};
+use rushes_programs::{Draft, Handle, Live, Shown, release_1};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::state::mirror::Listing;
@@ -24,6 +25,26 @@ struct Carried<D, L, H> {
     handles: Vec<(HandleId, H)>,
     /// The hub's file that its node shows, if that is not the node's own.
     bound_to: Option<FileId>,
+    /// Release 1 has no such field.
+    #[serde(default)]
+    follows_release_1: bool,
+}
+
+impl Carried<Draft, Live, Handle> {
+    fn decode(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        if codec::decode::<Carried<IgnoredAny, IgnoredAny, IgnoredAny>>(bytes)?.follows_release_1 {
+            return codec::decode(bytes);
+        }
+        let old: Carried<release_1::Draft, release_1::Live, release_1::Handle> =
+            codec::decode(bytes)?;
+        Ok(Self {
+            draft: old.draft.into(),
+            live: old.live.into(),
+            handles: old.handles.into_iter().map(|(id, it)| (id, it.into())).collect(),
+            bound_to: old.bound_to,
+            follows_release_1: false,
+        })
+    }
 }
 
 /// What a crash would find of a writer.
@@ -86,7 +107,8 @@ impl Drive {
     }
 
     /// Call it straight after [`Self::recover`], and follow it with [`Self::resume_leases`].
-    pub fn take_over(&mut self, handover: &Handover) {
+    pub fn take_over(&mut self, now: Now, handover: &Handover) {
+        self.take_parting_over(now, handover);
         self.take_nodes_over(handover);
         self.take_locks_over(handover);
         self.take_office_over(handover);
@@ -116,7 +138,7 @@ impl Drive {
     }
 
     /// Each needs its [`Self::handle_end_of_saver`].
-    pub fn followed_savers(&self) -> Vec<(rushes_ledger::OpId, crate::ProcessId)> {
+    pub fn followed_savers(&self) -> Vec<(OpId, crate::ProcessId)> {
         self.queue.savers.iter().map(|(step, process)| (*step, *process)).collect()
     }
 
@@ -195,8 +217,9 @@ impl Drive {
         };
         let is_at_rest = live.tickets == 0 && live.ground.is_none() && !handles.is_empty();
         let bound_to = self.nodes.file(*node).filter(|it| *it != FileId::from(*node));
-        (is_at_rest && self.may_carry(id) && handles.iter().all(|it| is_plain(it.1)))
-            .then(|| codec::encode(&Carried { draft, live, handles, bound_to }))
+        (is_at_rest && self.may_carry(id) && handles.iter().all(|it| is_plain(it.1))).then(|| {
+            codec::encode(&Carried { draft, live, handles, bound_to, follows_release_1: true })
+        })
     }
 
     /// Call it before [`Self::recover_drafts`], which sees to the draft if this fails. Its writers keep
@@ -208,8 +231,8 @@ impl Drive {
         fill: impl FnOnce(DraftId) -> io::Result<()>,
     ) -> io::Result<()> {
         let id = DraftId(self.new_local_id());
-        let Carried::<Draft, Live, Handle> { draft, live, handles, bound_to } =
-            codec::decode(carried).map_err(io::Error::other)?;
+        let Carried { draft, live, handles, bound_to, .. } =
+            Carried::decode(carried).map_err(io::Error::other)?;
         fill(id)?;
         let (node, has_row) = (draft.node, self.drafts.all.contains_key(&old));
         self.drafts.remove(old);
@@ -270,14 +293,70 @@ impl Drive {
         self.queue.uploads.hold(&content);
         if let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) {
             let base = shown.version().map_or(Base::Nothing, Base::Edited);
-            let (content, attributes) = (content.clone(), shown.attributes);
-            let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
-            let put = Put::creation(shown.place, filling, Some(SaveKind::Unfinished));
-            let op =
-                self.new_op(now, shown.file, Action::Put(Put { base, is_creation: false, ..put }));
-            self.queue.push(op);
+            self.queue_left_content(now, shown, content.clone(), base, SaveKind::Unfinished);
         }
         self.queue.uploads.let_go(&content);
+    }
+
+    fn queue_left_content(
+        &mut self,
+        now: Now,
+        shown: Shown,
+        content: Content,
+        base: Base,
+        kind: SaveKind,
+    ) {
+        let Shown { node, file, place, attributes, .. } = shown;
+        let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
+        let put = Put::creation(place, filling, Some(kind));
+        let op = self.new_op(now, file, Action::Put(Put { base, is_creation: false, ..put }));
+        self.queue.push(op);
+    }
+
+    /// Call it once the drafts are recovered. What a shell had written is unfinished, but the shell
+    /// ignores a `close` that fails. So that is kept until it is known whether it writes again.
+    pub fn keep_shells_files(&mut self, handover: &Handover) {
+        for &node in &handover.left_by_shells {
+            let Some(place) = self.shown_as(node).filter(|it| !it.is_local).map(|it| it.place)
+            else {
+                continue;
+            };
+            let last = self.queue.index.names.last(&place.spot()).map(|it| &self.queue.ops[&it]);
+            let own = last.filter(|it| it.put().is_some_and(|it| it.filling.node == node));
+            // A new file has taken it as it is.
+            let is_saved = own.is_some_and(|it| !it.is_kind(SaveKind::Unfinished));
+            if !is_saved
+                && !self.settings.is_lock(&place.name)
+                && !self.left_by_shells.contains_key(&node)
+            {
+                let content = own.and_then(|it| it.content()).cloned();
+                content.iter().for_each(|it| self.queue.uploads.hold(it));
+                self.left_by_shells.insert(node, content);
+            }
+        }
+    }
+
+    /// A write has been refused, which the shell has heard.
+    pub fn forget_shells_file(&mut self, node: NodeId) {
+        self.left_by_shells.remove(&node).flatten().inspect(|it| self.queue.uploads.let_go(it));
+    }
+
+    /// It has been closed, so its script takes it for saved.
+    pub fn end_shells_file(&mut self, now: Now, node: NodeId) {
+        match self.left_by_shells.get(&node).cloned().zip(self.shown_as(node)) {
+            Some((Some(content), shown)) => {
+                let (at, base) = (vec![shown.place.clone()], Base::Edited(OpId::UNCONFIRMED));
+                self.observing(now.wall_ns, at, |it| {
+                    it.queue_left_content(now, shown, content, base, SaveKind::Ordinary)
+                });
+            }
+            Some((None, shown)) => {
+                let text = "may lack what a shell was adding to it as the mount crashed";
+                self.tell(now, self.path_to(&shown.place), text);
+            }
+            None => {}
+        }
+        self.forget_shells_file(node);
     }
 
     pub fn tell_of_lost_mapping(&mut self, now: Now, node: NodeId) {

@@ -60,6 +60,8 @@ pub(crate) enum Entry {
     Stored(u64, u64, ByteBuf),
     /// Its pages are dropped, and the disk has what they held.
     Unmapped(u64),
+    /// The drive's last word. It comes just before `Drained`, and counts only with that.
+    Parting(ByteBuf),
 }
 
 /// How far a writer has got.
@@ -73,11 +75,11 @@ pub(crate) enum Writing {
     Unclosed,
     /// Both of those.
     Begun,
-    /// As `Begun`, but nobody would hear of a crash. It is a shell's, and the command that wrote last has
-    /// closed it, or was a shell itself.
+    /// It is a shell's, and the command that wrote last has closed it. Nobody would hear of a crash.
     LeftByCommand,
-    /// Likewise, as `Changed`.
+    /// As `Changed` and `Begun`, by a shell itself. That would hear of a crash only if it wrote again.
     ChangedByShell,
+    BegunByShell,
 }
 
 impl Writing {
@@ -167,6 +169,7 @@ pub(crate) struct Held {
     /// An earlier successor has failed.
     pub is_claimed: bool,
     pub carried: Vec<Carried>,
+    pub parting: ByteBuf,
     pub drive: Handover,
     pub patches: Vec<Patch>,
     /// By inode.
@@ -264,6 +267,7 @@ impl Held {
             Entry::Stored(inode, offset, data) => {
                 self.unmapping.entry(inode).and_modify(|it| it.stored.push((offset, data)));
             }
+            Entry::Parting(parting) => self.parting = parting,
             Entry::Unmapped(inode) => _ = self.unmapping.remove(&inode),
         }
     }
@@ -277,14 +281,21 @@ impl Held {
 
     /// What the next drive starts with.
     pub fn handover(&self) -> Handover {
-        let writers = self.handles.values().filter(|it| it.is_writer);
-        let left = writers
-            .filter(|it| matches!(it.writing, Writing::LeftByCommand | Writing::ChangedByShell));
+        let is_lost =
+            |it: &&OpenFile| it.is_writer && self.carried.iter().all(|of| of.node != it.node);
+        let left = |ways: &[Writing]| {
+            let lost = self.handles.values().filter(is_lost);
+            lost.filter(|it| ways.contains(&it.writing)).map(|it| it.node).collect()
+        };
         let mut handover = self.drive.clone();
+        if self.is_drained && !self.is_claimed {
+            handover.parting = self.parting.to_vec();
+        }
         handover.is_release_1s = self.terms.as_ref().is_some_and(|it| !it.has_handover);
         // Nothing says how those ended, so their steps are taken back.
         handover.savers.retain(|_, it| !has_ended(*it));
-        handover.left_by_commands = left.map(|it| it.node).collect();
+        handover.left_by_commands = left(&[Writing::LeftByCommand]);
+        handover.left_by_shells = left(&[Writing::ChangedByShell, Writing::BegunByShell]);
         handover
     }
 

@@ -66,11 +66,11 @@ impl Record {
         self.keeper.get().filter(|_| self.log.lock().is_some()).map(|it| &*it.link)
     }
 
-    /// Nothing follows this entry, so none that the exit cuts short can.
-    pub fn add_last(&self, entry: &Entry) -> io::Result<()> {
+    /// Nothing follows these entries, so none that the exit cuts short can.
+    pub fn add_last(&self, entries: &[Entry]) -> io::Result<()> {
         let mut guard = self.log.lock();
         let log = guard.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        put(&mut log.unwritten, entry)?;
+        entries.iter().try_for_each(|it| put(&mut log.unwritten, it))?;
         if let Err(error) = log.file.write_all_at(&log.unwritten, log.len) {
             self.end_log(&mut guard);
             return Err(error);

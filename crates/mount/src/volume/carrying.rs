@@ -27,7 +27,7 @@ use crate::takeover::Held;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Carried {
     pub draft: CarriedDraft,
-    pub(super) node: NodeId,
+    pub node: NodeId,
     inode: u64,
     may_end_elsewhere: bool,
     is_shared: bool,

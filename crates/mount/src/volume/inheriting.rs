@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use super::listing::Cursor;
 use super::loading::Load;
 use super::lost_stores::LostStores;
+use super::unfinished::{LostWrites, lost_writes};
 use super::{Handle, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, found};
@@ -52,8 +53,7 @@ pub(crate) struct Past {
     /// See [`Entry::Unfinished`].
     pub(super) unfinished: Mutex<HashSet<NodeId>>,
     pub(super) lost_stores: LostStores,
-    /// The lost handles that had unsaved changes, by their files.
-    pub(super) unsaved: HashMap<NodeId, Vec<u64>>,
+    pub(super) unsaved: Mutex<HashMap<NodeId, Vec<LostWrites>>>,
     /// The processes whose connections to databases have ended.
     connected: HashSet<ProcessId>,
 }
@@ -129,14 +129,8 @@ impl Volume {
         let cursors = held.listings.iter().map(|(at, page)| (FileHandle(*at), Cursor::after(page)));
         self.cursors.lock().extend(cursors);
         held.helpers.retain(|it| !has_ended(*it));
-        let mut unsaved = HashMap::<_, Vec<_>>::new();
-        for (number, open) in held.handles.iter().filter(|it| !it.1.is_writer) {
-            if open.writing.has_unsaved_changes() {
-                unsaved.entry(open.node).or_default().push(*number);
-            }
-        }
         self.past.get_or_init(|| Past {
-            unsaved,
+            unsaved: lost_writes(held).into(),
             began: Some(Instant::now()),
             first_handle,
             was_drained: std::mem::take(&mut held.is_drained),

@@ -117,9 +117,10 @@ impl Volume {
                 Ok(carried) if !locked.inodes.awaits_second_attempt() => carried,
                 other => return other.err().unwrap_or_default(),
             };
+            let parting = Entry::Parting(locked.drive.parting(locked.now).into());
             if let Some(launcher) = self.record.launcher()
                 && self.workstation.sync_for_successor()
-                && self.record.add_last(&Entry::Drained(carried)).is_ok()
+                && self.record.add_last(&[parting, Entry::Drained(carried)]).is_ok()
             {
                 tracing::info!("handing the drive over to a new process");
                 launcher.note_leaving().ok();

@@ -198,6 +198,9 @@ impl Volume {
         let Some(handle) = self.handles.write().remove(&number) else { return };
         // First, so that the inode is free for the next writer by the time the draft has gone.
         self.inodes.lock().released(handle.inode);
+        if handle.is_lost.load(Ordering::Relaxed) {
+            self.workstation.with_drive(|drive, now| drive.end_shells_file(now, handle.node));
+        }
         if let Some(writer) = handle.writer.as_ref().filter(|it| it.lose_handle()) {
             // A failure has been logged, and the drive knows of it.
             if let Some(death) = self.late_ending(writer).await.or_else(|| writer.death_of_mapper())

@@ -4,41 +4,71 @@
 //! The record says how far each writer had got. A file is marked if its writer had unsaved changes, had
 //! made or emptied it and not closed it, or is refused a change afterwards. Only a rewrite clears that.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
-use rushes_drive::{Flush, Hold, NodeId};
+use rushes_drive::{Flush, Hold, NodeId, ProcessId};
 use rushes_ledger::Name;
 use rushes_programs::spot_of;
 
 use super::{Handle, Locked, Volume, Writer};
 use crate::failure::Result;
 use crate::process::{Sender, program_of};
-use crate::takeover::{Entry, Writing};
+use crate::takeover::{Entry, Held, Writing};
+
+/// A small write is otherwise held in memory for longer than a shell takes to close its file. A loop of
+/// them would be four times as slow.
+const MAX_SPOOLED_AT_ONCE: u64 = 4 << 10;
+
+/// A lost handle that had unsaved changes.
+pub(super) struct LostWrites {
+    handle: u64,
+    /// Its opener, if that had the file locked exclusively.
+    locker: Option<ProcessId>,
+}
+
+/// By their files. Call it once the handles that do not go on are no writers.
+pub(super) fn lost_writes(held: &Held) -> HashMap<NodeId, Vec<LostWrites>> {
+    let mut all = HashMap::<_, Vec<_>>::new();
+    for (&handle, open) in &held.handles {
+        if !open.is_writer && open.writing.has_unsaved_changes() {
+            let locks = held.locks.get(&open.node).into_iter().flat_map(|it| it.all());
+            let lockers =
+                locks.filter(|it| it.exclusive).filter_map(|it| held.handles.get(&it.handle));
+            let locker = lockers.map(|it| it.opener).find(|it| *it == open.opener);
+            all.entry(open.node).or_default().push(LostWrites { handle, locker });
+        }
+    }
+    all
+}
 
 impl Volume {
     /// For a request that would change the handle's bytes.
     pub(super) fn handle_to_change(&self, number: FileHandle) -> Result<Arc<Handle>> {
         self.handle(number).inspect_err(|_| {
-            self.any_handle(number).iter().for_each(|lost| self.mark_unfinished(lost.node))
+            for lost in self.any_handle(number).iter() {
+                self.mark_unfinished(lost.node);
+                self.workstation.with_drive(|drive, _| drive.forget_shells_file(lost.node));
+            }
         })
     }
 
     /// Call it once the drive knows of the change, and before the reply.
     pub(super) fn record_change(&self, handle: &Handle, by: Option<Sender>) {
         let shells = handle.writer.as_ref().filter(|it| by.is_some_and(|by| self.is_shell(it, by)));
-        let is_shells = shells.inspect(|it| it.draft.bytes.spool_small()).is_some();
-        self.record_writing(handle, |was| match (was, is_shells) {
-            (Writing::Saved | Writing::Changed | Writing::ChangedByShell, false) => {
-                Writing::Changed
-            }
-            (Writing::Saved | Writing::Changed | Writing::ChangedByShell, true) => {
-                Writing::ChangedByShell
-            }
-            (Writing::Unclosed | Writing::Begun | Writing::LeftByCommand, false) => Writing::Begun,
-            (Writing::Unclosed | Writing::Begun | Writing::LeftByCommand, true) => {
-                Writing::LeftByCommand
+        let is_short =
+            |it: &&Writer| it.written_bytes.load(Ordering::Relaxed) <= MAX_SPOOLED_AT_ONCE;
+        shells.filter(is_short).inspect(|it| it.draft.bytes.spool_small());
+        self.record_writing(handle, |was| {
+            let has_begun =
+                !matches!(was, Writing::Saved | Writing::Changed | Writing::ChangedByShell);
+            match (has_begun, shells.is_some()) {
+                (false, false) => Writing::Changed,
+                (false, true) => Writing::ChangedByShell,
+                (true, false) => Writing::Begun,
+                (true, true) => Writing::BegunByShell,
             }
         });
     }
@@ -54,13 +84,19 @@ impl Volume {
         last.insert((thread, is_shell)).1
     }
 
-    /// An unlock confirms what its process has written to the file, and a crash may have lost that.
+    /// An unlock confirms what its process has written to the file, and a crash may have lost that. It
+    /// says so once.
     pub(super) fn require_no_lost_writes(&self, handle: &Handle) -> Result<()> {
         let Some(past) = self.past.get() else { return Ok(()) };
-        let mut lost = past.unsaved.get(&handle.node).into_iter().flatten();
+        let mut unsaved = past.unsaved.lock();
         let is_own =
-            |it: &u64| self.any_handle(FileHandle(*it)).is_ok_and(|it| it.opener == handle.opener);
-        match handle.has_lost_stores.load(Ordering::Relaxed) || lost.any(is_own) {
+            |it: &mut LostWrites| it.handle == handle.number.0 || it.locker == Some(handle.opener);
+        let own = unsaved.get_mut(&handle.node).map(|it| Vec::from_iter(it.extract_if(.., is_own)));
+        for lost in own.iter().flatten() {
+            self.record.add(|| Entry::Writing(lost.handle, Writing::Unclosed));
+        }
+        match handle.has_lost_stores.load(Ordering::Relaxed) || own.is_some_and(|it| !it.is_empty())
+        {
             true => Err(Errno::EIO),
             false => Ok(()),
         }
@@ -84,7 +120,12 @@ impl Volume {
             self.record_writing(handle, |was| match was {
                 _ if left.is_unsaved && left.is_shells && is_commands => Writing::LeftByCommand,
                 _ if left.is_unsaved => was,
-                Writing::Unclosed | Writing::Begun | Writing::LeftByCommand if !left.is_closed => {
+                Writing::Unclosed
+                | Writing::Begun
+                | Writing::LeftByCommand
+                | Writing::BegunByShell
+                    if !left.is_closed =>
+                {
                     Writing::Unclosed
                 }
                 _ => Writing::Saved,

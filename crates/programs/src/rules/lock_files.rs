@@ -12,6 +12,7 @@ use crate::{Caller, Judge, Now, ProcessId, spot_of};
 const MAX_VIGILS: usize = 256;
 
 /// A lock file that was taken while the name that it guards was empty.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Vigil {
     holder: ProcessId,
     lock: Spot,

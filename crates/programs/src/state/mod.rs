@@ -4,6 +4,7 @@ pub mod bases;
 pub mod behind;
 pub mod drafts;
 pub mod loads;
+pub mod parting;
 pub mod party;
 mod works;
 pub mod writers;

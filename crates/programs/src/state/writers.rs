@@ -3,6 +3,8 @@
 //! What it has done since its last save is its own, and each save settles it. None of this is on disk,
 //! but a restart of the mount hands it to the next process by its fields' names.
 
+pub mod released;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;

@@ -11,6 +11,7 @@ mod lost;
 mod markers;
 mod missing;
 mod op;
+mod parting;
 mod sending;
 mod taking_back;
 mod uploads;
@@ -32,6 +33,7 @@ pub(crate) use lost::LostName;
 pub(crate) use markers::{Marked, Marker};
 pub(crate) use missing::Missing;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
+pub(crate) use parting::CarriedProgress;
 
 /// An operation's place in the order.
 pub(crate) type Turn = u64;

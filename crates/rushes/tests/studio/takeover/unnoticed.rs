@@ -21,9 +21,9 @@ fn go_on(mut child: Child) -> std::process::Output {
 }
 
 #[test]
-fn w118_what_a_shell_has_written_itself_is_a_conflict_and_a_commands_half_is_none() {
+fn w118_z161_what_a_shell_has_written_is_a_conflict_only_if_its_script_takes_it_for_saved() {
     let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/own", "p/both", "p/half"]);
+    share(&a, &b, ["p/own", "p/both", "p/half", "p/log", "p/job.lock"]);
     let half =
         "import os; os.write(1, b'half'); os.write(2, b'\\n'); input(); os.write(1, b'rest')";
     // That `cd` prints a line, and closes nothing.
@@ -31,14 +31,18 @@ fn w118_what_a_shell_has_written_itself_is_a_conflict_and_a_commands_half_is_non
         "{ echo new; cd none; read; } > p/own".into(),
         "{ /bin/echo -n a; echo b; cd none; read; } > p/both".into(),
         format!("{{ python3 -c \"{half}\"; }} > p/half"),
+        "exec > p/log; echo begun; cd none; read; echo ended".into(),
+        "exec 9> p/job.lock; echo $$ >&9; cd none; read".into(),
     ];
     let shells = shells.map(|it: String| paused(&a, "bash", &it));
     crash(&studio, &a);
-    assert_eq!(shells.map(|it| go_on(it).status.success()), [true, true, false]);
+    assert_eq!(shells.map(|it| go_on(it).status.success()), [true, true, false, false, true]);
+    for (file, side) in [("p/own", "side:new\n"), ("p/both", "side:ab\n")] {
+        wait_until("it is a conflict", || story(&a, file).last().unwrap() == side);
+    }
     sync(&a, &b);
-    assert_eq!(story(&b, "p/own"), ["v1", "side:new\n"]);
-    assert_eq!(story(&b, "p/both"), ["v1", "side:ab\n"]);
-    assert!(story(&b, "p/half")[1..].iter().all(|it| it == "unfinished:half"));
+    assert_eq!(b.json(&["conflicts", "p"]).as_array().unwrap().len(), 2);
+    assert!(["p/own", "p/both", "p/half", "p/log"].iter().all(|it| b.text(it) == "v1"));
 }
 
 #[test]
@@ -57,6 +61,12 @@ fn z104_an_unlock_fails_if_a_crash_has_lost_what_was_written_under_it() {
     let answers = files.map(|it| holder.unlock(it).map_err(|it| it.raw_os_error()));
     assert_eq!(answers, [Err(Some(libc::EIO)), Ok(()), Ok(())]);
     b.shell("flock -w 15 p/written true");
+
+    // Z162: the program opens it again, and goes on.
+    let again = holder.open(a.path("p/written"), libc::O_RDWR).unwrap();
+    wait_until("it has the lock", || holder.try_lock(again).is_ok());
+    holder.write(again, "v3").unwrap();
+    holder.unlock(again).unwrap();
 }
 
 #[test]
