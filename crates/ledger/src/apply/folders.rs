@@ -256,7 +256,9 @@ impl<T: TablesMut> Step<'_, T> {
         if self.spares(op, sent, &stored, None) {
             return Ok(Verdict::Done);
         }
-        self.trash_folder(op, &stored, Some(since))
+        let verdict = self.trash_folder(op, &stored, Some(since))?;
+        self.tell_holder(op, sent, &stored, &verdict);
+        Ok(verdict)
     }
 
     /// Each once, in the order of their files.
