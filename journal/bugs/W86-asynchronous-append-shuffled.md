@@ -47,6 +47,8 @@ After a lock has moved a log to a longer version, the mount tells the kernel the
 
 **Test.** `w86_so_it_is_by_aio_once_a_second_*`, `*_at_the_very_end_*` and `*_after_a_write_has_failed`, which failed before. `w86_appends_by_aio_land_*` checks that true appends still do.
 
+**A fault of that fix,** found by a tester (Z166). True appends by AIO were refused while another program opened the file to empty it, since Linux then resets the end outside any request. Any offset now passes from such an open until an append has landed with no open still idle (`z166_*`, which failed before).
+
 **Cost.** Such a lock reads the file's last block. Each append takes three more locks in memory.
 
 **Left.** A call at the very offset where the kernel wrongly ends the file is the request of a true append. With a second writer, one may be on its way as the file moves, so that offset stays open until the next append (`known_bug_w86_*`).

@@ -15,7 +15,6 @@ use crate::body::OpenDraft;
 use crate::calls::declines_to_append;
 use crate::failure::Result;
 use crate::process::Sender;
-use crate::takeover::Writing;
 
 /// Only a lock that would otherwise fail waits for this.
 const MAX_WAIT_FOR_CLOSED_HANDLES: Duration = Duration::from_secs(3);
@@ -42,11 +41,13 @@ impl Volume {
         if offset == end {
             return Ok(());
         }
-        let is_former_end = draft.former_ends.lock().contains(&offset);
+        let is_shared = draft.is_shared.load(Ordering::SeqCst);
+        // While another open empties the file, the kernel's end is anywhere.
+        let is_former_end =
+            draft.former_ends.lock().iter().any(|it| *it == offset || (*it == 0 && is_shared));
         // An earlier process's former ends are not known.
         let may_be_older_end = is_former_end
-            || (draft.is_shared.load(Ordering::SeqCst) && self.is_inherited(handle.number))
-            || (offset > end && self.is_being_emptied(&handle))
+            || (is_shared && self.is_inherited(handle.number))
             || self.inodes.lock().get(handle.inode)?.may_end_elsewhere;
         if !look(move || declines_to_append(sender.thread)).await.unwrap_or(!may_be_older_end) {
             return Ok(());
@@ -66,6 +67,7 @@ impl Volume {
         let may_be_zeroed = has_zero && self.is_being_emptied(&handle);
         let _changing = draft.changing.lock();
         let (mut ends, end) = (draft.former_ends.lock(), draft.bytes.len());
+        let may_be_zeroed = may_be_zeroed || (!has_zero && ends.contains(&0));
         if offset + len == end {
             ends.retain(|it| *it > end);
         } else {
@@ -79,10 +81,7 @@ impl Volume {
     /// only then, and forgets the appends that have come since it was.
     fn is_being_emptied(&self, handle: &Handle) -> bool {
         self.writers_of(handle.node).iter().any(|it| {
-            let is_opening = |writer: &Writer| {
-                matches!(*writer.writing.lock(), Writing::Unclosed | Writing::Begun)
-                    && !writer.has_written.load(Ordering::Relaxed)
-            };
+            let is_opening = |writer: &Writer| writer.written_bytes.load(Ordering::Relaxed) == 0;
             it.number != handle.number
                 && !it.has_been_closed.load(Ordering::Relaxed)
                 && it.writer.as_ref().is_some_and(is_opening)

@@ -6,7 +6,8 @@
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, LockOwner};
-use rushes_drive::{Caller, Drive, Ending};
+use rushes_drive::{Caller, Drive, Ending, Subject};
+use rushes_workstation::Gathered;
 
 use super::closers::look;
 use super::waiting::Patience;
@@ -42,11 +43,26 @@ impl Volume {
                 unless_doomed(sender.thread, fetching).await.ok();
             }
         }
+        self.await_saves_of_lost_handle(sender, number).await;
         let closing = async {
             self.flush(sender, number, Some(owner)).await?;
             self.vouch_for_close(sender, number).await
         };
         self.confirmed_with(patience, sender, closing).await
+    }
+
+    /// A crash may have come as this `close` was waiting. It fails either way, which an exit cannot tell.
+    async fn await_saves_of_lost_handle(&self, sender: Sender, number: FileHandle) -> Option<()> {
+        (self.waits_for_commits() && self.handle(number).is_err()).then_some(())?;
+        let (handle, closer) =
+            (self.any_handle(number).ok()?, Closer::inspect(sender.thread, None));
+        (closer.ending == Ending::None && !closer.has_failed).then_some(())?;
+        let patience = if closer.is_exiting { Patience::Endless } else { Patience::Limited };
+        let vouching = async {
+            Gathered::add(Subject::Change(handle.node));
+            Ok(())
+        };
+        self.confirmed_with(patience, sender, vouching).await.ok()
     }
 
     /// False for a process that only inherited the file, and for one whose end shows a failure anyway.

@@ -139,6 +139,24 @@ fn known_bug_y1_a_script_whose_own_output_was_not_committed_fails() {
 }
 
 #[test]
+fn z163_an_exit_that_waits_for_the_hub_goes_on_waiting_through_a_crash() {
+    let (studio, desk, node) = desk_and_node_for("5m");
+    share(&desk, &node, ["p/log"]);
+    node.shell("ls p");
+    studio.kill(&["store-1"]).unwrap();
+    let mut task = start_script(&node, "exec > new; printf frame");
+    wait_until("it has saved", || node.status()["queued"] != 0);
+    studio.crash(&[&node.name]).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(task.try_wait().unwrap(), None, "the exit has ended");
+    studio.start(&["store-1"]).unwrap();
+    assert!(task.wait().unwrap().success());
+    studio.kill(&[&node.name]).unwrap();
+    desk.sync();
+    assert_eq!(desk.text("p/new"), "frame");
+}
+
+#[test]
 fn z100_an_unlock_that_waits_for_the_hub_goes_on_waiting_through_a_restart() {
     let (studio, desk, node) = desk_and_node_for("5m");
     share(&desk, &node, ["p/f"]);

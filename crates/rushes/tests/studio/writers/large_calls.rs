@@ -169,6 +169,22 @@ else: assert False";
     assert_eq!(a.text("p/take"), "head body+");
 }
 
+#[test]
+fn z166_appends_by_aio_land_while_other_programs_empty_the_file() {
+    let (_studio, a) = alone_with_file();
+    a.shell(&format!(
+        "python3 - <<'END'
+{AIO}
+import subprocess
+fd = os.open('p/f', os.O_WRONLY | os.O_APPEND)
+emptier = subprocess.Popen(['bash', '-c', 'for _ in $(seq 150); do (: > p/f); done'])
+while emptier.poll() is None:
+    assert by_aio(fd, b'a line', 0) == 6
+    os.fstat(fd)
+END"
+    ));
+}
+
 /// The kernel then has an end that is too far on.
 #[test]
 fn w86_appends_by_aio_land_after_a_lock_has_moved_the_file_to_a_shorter_version() {
