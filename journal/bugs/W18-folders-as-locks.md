@@ -26,3 +26,6 @@ gives every folder `fuse_dir_operations`, which has neither `flock` nor `lock`, 
 **Challenged again,** by a model that did not write the argument. Could `opendir` be refused to a program that will lock? Nothing in the request says so, and going by the name `flock` would miss every library call. The lock protects no content: saves made under it are still judged by their bases, and conflict. It holds.
 
 **Now a limit.** `lock_waits::limit_w18_*` takes the lock while the mount is frozen, so the mount is never asked, and shows that clashing saves under it conflict.
+
+**A notice, in release 2.** When a folder has stayed open for a second or two, the mount reads `/proc/locks` once, and tells its user if that folder is locked
+(`lock_waits::w18_*`). A shorter lock, or one that is taken later, is missed. Reading it all the time would hold up every lock on a machine that has many.

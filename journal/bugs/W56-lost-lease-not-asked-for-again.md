@@ -20,8 +20,7 @@ that for a refusal and stopped asking, so whoever asked first afterwards won.
 **Fix.** A request for a lost lease says so (`Submission::reclaims_lock`), and is the only kind that such a hub grants. If it
 cannot grant one, perhaps because of a lease from the past, it holds it. The holder then asks twice a second.
 
-**Test.** `locks::w56_a_holder_asks_*`, which failed without the fix. It covers the workstation's half. Only the independent
-test's script, on real programs, covers the hub's.
+**Test.** `locks::w56_a_holder_asks_*`, which failed without the fix. It covers the workstation's half. `witness::w56_*` covers the hub's.
 
 **Left.** A holder that stays away for those 20 seconds loses its lock, as in any outage of its own. A lock that was taken
 offline is no reclaim. Release 1's workstations do not mark their requests.

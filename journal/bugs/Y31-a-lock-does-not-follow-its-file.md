@@ -18,6 +18,10 @@
 whole outage, if this desk had not been following the folder. Skipping the frames needs an index by stem, since `shot.3ds`
 sorts among them, and the view's pages have none.
 
-**Cost.** A question about a lock file passes every name with its stem, under the drive's lock. That happens only while a desk
-is adrift. A deletion also writes its folder's row. Release 1 ignores the new fields, so two desks that both have unsent
+**Later.** That search held the drive's lock throughout, for every question. The queue now has an index by stem. The view is searched
+4,096 names at a time, and a long search is kept up to date while it is used (`drive/src/state/mirror/stems.rs`). Until it ends, a colleague is told to
+give way, and so asks again. Passing over extensions that start with digits would have been simpler, but misses `shot.f0001.exr` and unguards `clip.360`.
+The test is `following::y33_*`.
+
+**Cost.** By reckoning, the first lock beside 100,000 frames takes over a second. A deletion also writes its folder's row. Release 1 ignores the new fields, so two desks that both have unsent
 saves of a file refuse the newer one its lock.

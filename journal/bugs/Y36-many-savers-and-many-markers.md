@@ -10,6 +10,6 @@
 **Fix.** A saver gets a descriptor while a quarter of the process's are free. Past that `/proc` is polled, and one that ends
 counts as killed. The queue indexes the removals that are doubted or waiting, so each is visited once, however many saves follow.
 
-**Test.** `scale::queue::y36_*`, which failed without the fix. The savers have only the independent test's script.
+**Test.** `scale::queue::y36_*`, which failed without the fix. `bystanders::y36_*` has the savers.
 
 **Cost.** A descriptor for each program that is between the steps of a save, for some seconds.

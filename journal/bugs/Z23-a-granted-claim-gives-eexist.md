@@ -6,4 +6,4 @@
 
 **Fix.** A folder in which a call has lately waited for a lock's name is not forgotten.
 
-**Test.** Only the tester's script.
+**Test.** `scale::scans::z23_*`.

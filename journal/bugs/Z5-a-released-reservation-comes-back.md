@@ -8,4 +8,4 @@
 
 **Fix.** `reserve` and `release` wait for the journal.
 
-**Test.** Only the tester's script, since it is a race.
+**Test.** `power_cuts::z5_*`, and the tester's script. It is a race, so either can miss it.

@@ -205,6 +205,9 @@ impl Mount {
         let ended = CancellationToken::new();
         let mount = Self { volume: volume.clone(), folder: folder.clone(), unmounter, ended };
         tokio::spawn(mount.ended.clone().run_until_cancelled_owned(pruning::run(workstation)));
+        tokio::spawn(
+            mount.ended.clone().run_until_cancelled_owned(volume.clone().watch_folder_locks()),
+        );
         let echoing = echo::start(volume.clone(), folder);
         tokio::spawn(mount.ended.clone().run_until_cancelled_owned(echoing));
         let ended = mount.ended.clone().drop_guard();

@@ -252,6 +252,33 @@ async fn a_restored_hub_renews_old_locks_and_grants_no_new_one_for_a_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn w56_z148_a_restored_hub_gives_locks_and_lock_files_to_their_holders_first() {
+    let mut rig = Rig::start(1).await;
+    let (_, ana) = rig.workstation("ana", true).await;
+    let film = make_project(&ana, "film").await;
+    rig.destroy_and_restore().await;
+    let began = std::time::Instant::now();
+    ana.wait_for_hub(PATIENCE).await.unwrap();
+    for reclaims_lock in [false, true] {
+        let mut claim = creation(film, "bin.lck", Content::Empty);
+        let Change::Put(put) = &mut claim.operation.change else { unreachable!() };
+        put.kind = SaveKind::Exclusive;
+        for sent in [submission(|_| lock(film)).1, claim] {
+            let outcomes =
+                ana.submit(vec![Submission { reclaims_lock, ..sent }], START).await.unwrap().value;
+            let is_granted = matches!(
+                outcomes[0],
+                Outcome::Decided { verdict: Verdict::Done | Verdict::Committed { .. }, .. }
+            );
+            assert!(
+                is_granted == reclaims_lock || began.elapsed() >= limits::LOCK_LEASE / 2,
+                "{outcomes:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_takes_effect_with_the_bucket_away_and_is_called_unrecorded() {
     let mut rig = Rig::start(3).await;
     let (laptop, thief) = rig.workstation("laptop", true).await;

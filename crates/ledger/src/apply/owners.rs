@@ -5,6 +5,8 @@
 //! This is a step after the verdict, which it never changes. It goes by what [`Step::store`] has
 //! taken from the tree and put there, so it knows nothing of how each kind of change is judged.
 
+mod putting_back;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::copies::originals;
 use super::{Op, Step};
-use crate::limits::MAX_HISTORY_SEARCH;
+use crate::limits::{MAX_HISTORY_SEARCH, bound};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
@@ -24,8 +26,6 @@ use crate::{
 /// Two users of a machine are enough, as whoever replaces their work differs from one of them.
 /// So are two clients of a user.
 const MAX_OWNERS_ALIKE: usize = 2;
-/// Each save on a colleague's version reads up to this many of its file's.
-const MAX_PUT_BACK_SEARCH: usize = 256;
 /// A render that goes on for longer than this is announced again.
 const FOLDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
@@ -74,9 +74,14 @@ impl Serialize for Owners {
 }
 
 impl Owners {
-    fn add(&mut self, people: impl IntoIterator<Item = Person>) {
+    fn add(&mut self, rules: Rules, people: impl IntoIterator<Item = Person>) {
         for person in people {
-            let alike = self.people.iter().filter(|it| it.machine == person.machine);
+            // Those whose work was seen get only a quiet notice, so they stand for no other.
+            let is_as_seen = |it: &Person| {
+                rules < Rules::Ninth || it.ownership.was_seen == person.ownership.was_seen
+            };
+            let alike =
+                self.people.iter().filter(|it| it.machine == person.machine && is_as_seen(it));
             let users = BTreeSet::from_iter(alike.clone().map(|it| it.uid).chain([person.uid]));
             let clients = alike.filter(|it| it.uid == person.uid).count() + 1;
             if users.len().max(clients) <= MAX_OWNERS_ALIKE && !self.people.contains(&person) {
@@ -307,16 +312,11 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Whether it saves what the file held before `old`. Then no load shows that `old` was seen.
-    fn puts_back(&self, change: &Change, old: &Held) -> bool {
+    fn puts_back(&mut self, change: &Change, old: &Held) -> bool {
         let Change::Put(put) = change else { return false };
-        let mut numbers = (1..old.number).rev().take(MAX_PUT_BACK_SEARCH);
         self.rules >= Rules::Seventh
-            && put.content.blocks().is_some()
             && put.content != old.content
-            && numbers.any(|number| {
-                let earlier = self.tables.version(old.file.id, number);
-                earlier.is_some_and(|it| it.content.as_ref() == Some(&put.content))
-            })
+            && self.had_before(old.file.id, old.number, &put.content)
     }
 
     /// People number their files too, so only a program's save makes a backup at such a name.
@@ -348,10 +348,11 @@ impl<T: TablesMut> Step<'_, T> {
         let side = arrived.iter().find(|it| it.op == op.id && it.is_side);
         let grew_from = side.map(|it| it.file.made_by).filter(|it| proof.keeps == Some(*it));
         let grew_from = grew_from.filter(|_| self.rules >= Rules::Ninth);
+        let rules = self.rules;
         self.edit_owners(op.id, |owners| {
             owners.grew_from = grew_from;
             owners.is_made_as_copy |= is_copy && owners.people.is_empty();
-            owners.add(senders(op, proof).chain(kept));
+            owners.add(rules, senders(op, proof).chain(kept));
         });
     }
 
@@ -370,7 +371,8 @@ impl<T: TablesMut> Step<'_, T> {
             let is_same = new.content == old.content;
             if is_same || (new.op == op.id && proof.keeps == Some(old.op)) {
                 if new.op != old.op {
-                    self.edit_owners(new.op, |it| it.add(owners.iter().copied()));
+                    let rules = self.rules;
+                    self.edit_owners(new.op, |it| it.add(rules, owners.iter().copied()));
                 }
                 let is_backup = !new.is_side && self.is_named_backup(&new.file);
                 is_kept |=
@@ -393,11 +395,14 @@ impl<T: TablesMut> Step<'_, T> {
         if owners.people.iter().all(|it| it.machine != author.machine) {
             let writer = self.tables.row::<Author>(&keys::renamed_from(author.machine, version));
             let authors = [author].into_iter().chain(&writer);
-            owners.add(authors.map(|it| Person {
-                machine: it.machine,
-                uid: None,
-                ownership: Ownership::default(),
-            }));
+            owners.add(
+                self.rules,
+                authors.map(|it| Person {
+                    machine: it.machine,
+                    uid: None,
+                    ownership: Ownership::default(),
+                }),
+            );
         }
         owners
     }
@@ -411,7 +416,7 @@ impl<T: TablesMut> Step<'_, T> {
         let Entry { parent, name, .. } = &held.file;
         let mut files = originals(name).filter_map(|it| self.tables.child(*parent, &it));
         files.any(|file| {
-            let mut history = self.tables.history_backwards(&file).take(MAX_HISTORY_SEARCH);
+            let mut history = self.tables.history_backwards(&file).take(bound(MAX_HISTORY_SEARCH));
             history.any(|it| it.kind.took_effect() && it.content.as_ref() == Some(&held.content))
         })
     }
@@ -482,4 +487,27 @@ fn senders(op: &Op, proof: &Proof) -> impl Iterator<Item = Person> {
             ownership: Ownership { client, was_seen: false },
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_format::MachineId;
+
+    use super::*;
+
+    #[test]
+    fn a_machines_third_user_is_an_owner_if_only_that_ones_work_is_unseen() {
+        let person = |uid, was_seen| Person {
+            machine: MachineId(1),
+            uid: Some(uid),
+            ownership: Ownership { client: None, was_seen },
+        };
+        let counts = [Rules::Eighth, Rules::Ninth].map(|rules| {
+            let mut owners = Owners::default();
+            owners
+                .add(rules, [person(1, true), person(2, true), person(3, true), person(4, false)]);
+            owners.people.iter().filter(|it| !it.ownership.was_seen).count()
+        });
+        assert_eq!(counts, [0, 1]);
+    }
 }

@@ -152,6 +152,9 @@ fn forget_file(tables: &mut impl TablesMut, Stored { entry, .. }: &Stored) {
     for key in [keys::file, keys::side_ended, keys::lock, keys::arrival] {
         tables.delete(&key(entry.id));
     }
+    for prefix in [keys::all_prints, keys::lock_waiters].map(|it| it(entry.id)) {
+        tables.raw_rows(&prefix, &[], usize::MAX).iter().for_each(|(key, _)| tables.delete(key));
+    }
     audit::note(tables, entry.id, Time::NEVER);
 }
 

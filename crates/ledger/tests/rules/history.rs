@@ -114,3 +114,20 @@ fn a_file_and_its_fork_are_one_deletion_whatever_a_gateway_did_between_them() {
     let [fork, file, later] = [delete(&fork, 0), delete(&file, 1), delete(&later, 60)];
     assert!(are_one_deletion(&fork, &file) && !are_one_deletion(&fork, &later));
 }
+
+#[test]
+fn putting_back_a_version_of_any_age_tells_the_owner() {
+    let is_told = |rules, tag| {
+        let (mut studio, mut file) = with_file();
+        studio.rules = rules;
+        for later in [9].into_iter().chain([2, 3].repeat(150)) {
+            file = studio.commit(A, save_of(&file, later));
+        }
+        let proof = Proof { loaded: vec![file.made_by], ..Proof::default() };
+        let sent = Submission { proof, ..studio.submission(save_of(&file, tag)) };
+        studio.resend(B, &sent).unwrap();
+        !studio.notices(A).is_empty()
+    };
+    let cases = [(Rules::Eighth, 9), (Rules::Ninth, 9), (Rules::Ninth, 10)];
+    assert_eq!(cases.map(|(rules, tag)| is_told(rules, tag)), [false, true, false]);
+}

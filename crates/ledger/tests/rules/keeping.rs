@@ -555,3 +555,12 @@ fn d66_letting_go_for_a_purge_ends_only_the_holds_whose_saves_are_in_its_project
     studio.run_round();
     assert_eq!(studio.awaited(show.id), None);
 }
+
+#[test]
+#[should_panic(expected = "roots at most")]
+fn known_bug_e4_a_workstation_with_many_unsent_contents_can_still_renew() {
+    let mut studio = Studio::new();
+    let root = |it: usize| BlockId(*blake3::hash(&it.to_le_bytes()).as_bytes());
+    let roots = (0..=limits::MAX_HELD_ROOTS).map(root).collect();
+    assert_eq!(studio.keep(B, Keeping::Renew { since: studio.now, roots }), Reply::Done);
+}

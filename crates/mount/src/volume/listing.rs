@@ -30,12 +30,14 @@ pub(super) struct Cursor {
     /// The index of the first of those. An earlier process gave out the others.
     first: usize,
     inherited: BTreeMap<usize, NameKey>,
+    /// Its folder, until that has been found to stay open, and whether it has been open at one look.
+    fresh: Option<(INodeNo, bool)>,
 }
 
 impl Cursor {
     pub fn after(keys: &BTreeMap<usize, NameKey>) -> Self {
         let first = keys.last_key_value().map_or(0, |it| it.0 + 1);
-        Self { keys: IndexSet::new(), first, inherited: keys.clone() }
+        Self { keys: IndexSet::new(), first, inherited: keys.clone(), fresh: None }
     }
 
     fn key(&self, index: usize) -> Result<NameKey> {
@@ -131,7 +133,9 @@ impl Volume {
         })
         .await?;
         let handle = self.new_handle_number();
-        self.cursors.lock().insert(handle, Cursor::default());
+        self.cursors
+            .lock()
+            .insert(handle, Cursor { fresh: Some((number, false)), ..Cursor::default() });
         Ok(handle)
     }
 
@@ -142,6 +146,17 @@ impl Volume {
             let caller = self.callers.identify(sender).await;
             self.workstation.with_drive(|drive, now| drive.note_listing(now, &caller, node));
         }
+    }
+
+    /// The folders that were open at the last call too, each once for each open.
+    pub(super) fn take_lasting_folders(&self) -> Vec<(INodeNo, NodeId)> {
+        let take =
+            |it: &mut Cursor| it.fresh.take_if(|(_, was_open)| std::mem::replace(was_open, true));
+        let lasting = Vec::from_iter(self.cursors.lock().values_mut().filter_map(take));
+        lasting
+            .into_iter()
+            .filter_map(|(it, _)| Some((it, self.inodes.lock().node(it).ok()?)))
+            .collect()
     }
 
     pub fn release_folder(&self, handle: FileHandle) {

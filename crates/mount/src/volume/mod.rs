@@ -11,6 +11,7 @@ mod data;
 mod databases;
 mod deadlocks;
 mod delivery;
+mod folder_locks;
 mod following;
 mod holes;
 mod inheriting;

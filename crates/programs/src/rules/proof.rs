@@ -4,6 +4,7 @@
 //! does if any program of that user's has read all of it, and none may hold an older one. But only
 //! the first, by a process that has had no other version, lets it be replaced in silence.
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Proof, Purpose, Seen, Spot};
 
 use super::bases::family;
@@ -188,7 +189,7 @@ impl Judge {
         let first = makers.first().filter(|_| !versions.is_empty());
         let work = first.map(|it| self.works.join(now, it, op));
         if let (&[uid], Fate::Replaced) = (&uids[..], fate) {
-            self.loads.makers.truncate(MAX_MAKERS - 1);
+            self.loads.makers.truncate(bound(MAX_MAKERS) - 1);
             self.loads.makers.push_front((op, uid));
         }
         Proof { uids, loaded, second_hand, clients, work, ..Proof::default() }

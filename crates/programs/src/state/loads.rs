@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rushes_ledger::limits::bound;
 use rushes_ledger::{OpId, Spot};
 use rushes_rows::{DiskTable, Row, StoredRows};
 use serde::{Deserialize, Serialize};
@@ -104,7 +105,7 @@ impl Loads {
         if !row.iter().any(|it| it.covers(&load)) {
             row.retain(|it| !load.covers(it));
             row.insert(0, load);
-            row.truncate(MAX_LOADS_IN_ROW);
+            row.truncate(bound(MAX_LOADS_IN_ROW));
             self.rows.insert(key(load.version), row);
         }
     }

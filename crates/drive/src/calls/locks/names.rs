@@ -19,6 +19,12 @@ impl Drive {
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
     }
 
+    pub fn tell_of_folder_lock(&mut self, now: Now, folder: NodeId) {
+        let Some(folder) = self.nodes.file(folder) else { return };
+        let text = "has been locked with `flock`, which on a folder keeps out no other workstation; lock a file in it";
+        self.tell(now, self.path_of(folder), text);
+    }
+
     /// Whether the name is a free one that only the hub can give.
     pub fn needs_claim(&self, folder: NodeId, name: &Name) -> bool {
         let place = self.nodes.file(folder).map(|folder| Place { folder, name: name.clone() });

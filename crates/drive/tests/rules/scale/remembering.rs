@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rushes_ledger::limits::lower_bounds_to;
+use rushes_ledger::{Command, Reply};
 use rushes_programs::{Overwrite, Remains};
 
 use crate::support::*;
@@ -27,6 +28,35 @@ fn a_slow_listing_brings_back_no_file_however_many_have_gone_since() {
     a.slow_listing = None;
     a.drive.handle_page(a.now(), folder, position, entries.into(), true);
     assert_eq!(a.names("p/d"), [""; 0]);
+}
+
+#[test]
+fn nor_does_a_slow_verdict() {
+    lower_bounds_to(2);
+    let (hub, mut a, mut b) = pair();
+    let files = ["p/own", "p/1", "p/2", "p/3"];
+    files[1..].iter().for_each(|it| b.write(&process(), it, "v1"));
+    sync(&mut b, &mut a);
+    a.names("p");
+    a.divert_next_batch = true;
+    a.write(&process(), files[0], "v1");
+    a.run();
+    let submissions = std::mem::take(&mut a.diverted);
+    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+    let actor = rushes_format::MachineId(1).into();
+    let Reply::Outcomes(outcomes) = hub.run(Command::Submit { actor, submissions }) else {
+        panic!("no outcomes")
+    };
+    let position = hub.position();
+
+    b.run();
+    for file in files {
+        b.unlink(file).unwrap();
+        sync(&mut b, &mut a);
+    }
+    a.drive.handle_outcomes(a.now(), position, ids.into_iter().zip(outcomes));
+    a.sync();
+    assert_eq!(a.names("p"), [""; 0]);
 }
 
 #[test]

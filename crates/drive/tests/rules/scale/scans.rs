@@ -47,3 +47,23 @@ fn a_scanned_folder_is_not_followed_for_long_unless_a_file_in_it_is_opened() {
     let followed = ["p/work", "p/tree/10", "p/tree/48", "p/tree/49"].map(|it| is_followed(&b, it));
     assert_eq!(followed, [true, true, true, false]);
 }
+
+#[test]
+fn z23_a_full_view_keeps_the_folder_in_which_a_call_has_waited_for_a_locks_name() {
+    let (hub, mut b) = after_a_scan(30);
+    b.write(&process(), "p/work/claim", "bob");
+    b.sync();
+    let (folder, lock) = (b.stat("p/work").unwrap().node, Name::new("job.lock").unwrap());
+    let (from, to) = ((folder, &Name::new("claim").unwrap()), (folder, &lock));
+    b.drive.rename(b.now(), &process(), from, to, false).unwrap();
+    let claim = b.drive.rename_claim(b.now(), folder, &lock).unwrap();
+    while hub.find("p/work/job.lock").is_none() {
+        assert!(matches!(b.drive.confirm_rename(b.now(), &claim, true), Err(Stop::Need(_))));
+        b.run();
+    }
+    for other in 10..50 {
+        hub.pass(Duration::from_secs(1));
+        b.peek(&format!("p/tree/{other}/0"));
+    }
+    assert_eq!(b.drive.confirm_rename(b.now(), &claim, true), Ok(()));
+}
