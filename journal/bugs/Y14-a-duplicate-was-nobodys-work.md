@@ -31,4 +31,6 @@ The new scenario showed at once that this was not enough: a marked deletion was 
 | 2000000981 | A crash forgot that the verdict had come late | It is on the disk, with the name's bases |
 | 2000000063 | A colleague had deleted the twin that its author then renamed, so the rename took a third person's | It makes a copy, whenever the current version came as a duplicate |
 
+**The same rename.** Two people who both renamed `y` to `x` became twins, so the next save of either conflicted, which it had not in release 1 (`crowded` 1042). If the source has already left its name, the second rename is only noted in history, as before (`y14_two_who_*`).
+
 **Left.** The second holder of a new file's lock still reads its own zeros, and only its save conflicts. A file that is still open when it becomes a twin keeps its own inode number.

@@ -262,14 +262,18 @@ fn y14_renaming_one_that_a_colleague_has_deleted_takes_no_later_twin() {
 
 #[test]
 fn y14_two_who_make_the_same_rename_make_no_twins() {
-    let ((hub, mut a, mut b), bob) = (pair_with_file(), process());
-    b.read(&bob, "p/f");
-    b.disconnect();
-    a.write(&process(), "p/g", "old");
-    a.rename(&process(), "p/f", "p/g").unwrap();
-    a.sync();
-    b.rename(&bob, "p/f", "p/g").unwrap();
-    b.write(&bob, "p/g", "edited");
-    meet(&mut a, &mut b);
-    assert_eq!((hub.conflicts(), a.peek("p/g")), (vec![], "edited".into()));
+    for is_refilled in [false, true] {
+        let ((hub, mut a, mut b), [ann, bob]) = (pair_with_file(), [process(), process()]);
+        b.read(&bob, "p/f");
+        b.disconnect();
+        a.write(&process(), "p/g", "old");
+        a.rename(&ann, "p/f", "p/g").unwrap();
+        is_refilled.then(|| a.write(&ann, "p/f", "next"));
+        a.sync();
+        b.rename(&bob, "p/f", "p/g").unwrap();
+        b.write(&bob, "p/g", "edited");
+        meet(&mut a, &mut b);
+        assert!(!hub.conflicts().contains(&"/p/g".into()), "{is_refilled}");
+        assert_eq!(a.peek("p/g"), "edited");
+    }
 }

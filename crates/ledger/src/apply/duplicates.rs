@@ -49,8 +49,10 @@ impl<T: TablesMut> Step<'_, T> {
             _ => None,
         };
         let has_left = from.is_some_and(|from| {
-            self.source(from)
-                .is_none_or(|it| self.tables.version_made_by(&it, from.version).is_none())
+            self.source(from).is_none_or(|it| {
+                it.entry.made_by != from.version
+                    && !self.twins_of(&it.entry).contains(&from.version)
+            })
         });
         self.traffic.iter_mut().for_each(|it| it.repeats_rename = has_left);
     }
