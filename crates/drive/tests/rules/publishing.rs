@@ -173,3 +173,29 @@ fn known_bug_z125_an_installer_that_deletes_and_then_copies_takes_its_turn() {
     sync(&mut a, &mut b);
     assert!(hub.conflicts().is_empty(), "it conflicts");
 }
+
+#[test]
+fn z167_nor_is_a_copier_that_keeps_its_backups_in_a_folder() {
+    let (hub, mut a, mut b) =
+        after_two_turns(Way::LastingName, |a| a.write(&process(), FILE, "one"));
+    let rsync = Caller { program: "rsync".into(), ..process() };
+    a.rename(&rsync, FILE, "p/model").unwrap();
+    a.write(&rsync, FILE, "stale");
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "two".into()));
+}
+
+#[test]
+fn y19_reading_what_it_has_added_to_a_colleagues_file_is_no_reading_back() {
+    let writer = process();
+    let (hub, mut a, mut b) = after_two_turns(Way::LastingName, |a| a.write(&writer, FILE, "one"));
+    crate::guard::append(&mut a, &writer, FILE, "+note");
+    a.read(&writer, FILE);
+    sync(&mut a, &mut b);
+    b.read(&process(), FILE);
+    b.write(&process(), FILE, "later");
+    sync(&mut b, &mut a);
+    publish(&mut a, [&process(); 2], Way::LastingName, "stale");
+    sync(&mut a, &mut b);
+    assert_eq!((hub.conflicts(), b.peek(FILE)), (vec![format!("/{FILE}")], "later".into()));
+}

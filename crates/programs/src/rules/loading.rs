@@ -429,7 +429,12 @@ impl Memory {
         });
         let mut known =
             self.of(owner, now).map(|it| Behind::of(&it)).into_iter().chain(self.behind_of(owner));
-        is_author && !caller.process.is_client() && !known.any(|it| it.has_read_others())
+        // Then it may have only added to what it had missed.
+        let is_behind = self.behind_of(Owner::Process(caller.process)).is_some();
+        is_author
+            && !is_behind
+            && !caller.process.is_client()
+            && !known.any(|it| it.has_read_others())
     }
 
     /// A shell that has run a command to load the file does not save for the program that started it.

@@ -26,6 +26,8 @@ impl Judge {
             .moved
             .filter(|it| it.by == caller.process)
         {
+            // It moves a file aside only to keep a backup, whatever folder that is in.
+            Some(_) if self.settings().is_copier(&caller.program) => return None,
             Some(moved) => {
                 let kept = self.shown_as(moved.node)?;
                 (kept.place.spot() != spot && kept.has_content() && !is_backup(&kept.place, place))
@@ -106,7 +108,8 @@ impl Judge {
 fn is_backup(kept: &Place, of: &Place) -> bool {
     let ending = kept.name.as_bytes().strip_prefix(of.name.as_bytes());
     let is_number = |it: &[u8]| {
-        it.last().is_some_and(u8::is_ascii_digit) && !it.iter().any(u8::is_ascii_alphabetic)
+        it.last().is_some_and(u8::is_ascii_digit)
+            && !it.iter().any(|it| it.is_ascii_alphabetic() && *it != b'T')
     };
     match ending.filter(|_| kept.folder == of.folder) {
         Some(ending) => !is_number(ending),
