@@ -57,14 +57,16 @@ Now only a save that shows the colleague's work is silent. These were added.
 | Both set a date, a time or a counter | Up to four such lines are left out, and the rest is graded again (`undoing/stamps.rs`) | Calling every partial undoing outdated. By its lines, that is just an honest save which puts back its author's name |
 | Both made another change alike | If the earlier version is not the saver's, it has none of their names, so putting back as much as is kept is outdated | Doing so for one line among many. A current frame or a selection comes back by chance |
 | Both changed one line | Its words show whether the colleague's are kept or put back (`undoing/words.rs`) | Counting words. `0.5`, `1.5`, `0.7` put back a zero |
-| A line stands where theirs was added | It commits if it has all their words, or most of a long line. If it has few of them, and its user has read an older version, it conflicts even after its own load | Any likeness. `edited by ann` is as like `edited by bob` when it is outdated as when it is an edit |
-| The saver has saved since the colleague | The save must undo that one too, and that one must still have had the colleague's work | Comparing with the colleague's version alone. Undoing their change in a second step would conflict |
+| A line stands where theirs was added | It commits if it has all their words, or all but one of a long line. If it has few of them, and its user has read an older version, it conflicts even after its own load | Any likeness. `edited by ann` is as like `edited by bob` when it is outdated as when it is an edit |
+| The saver has saved since the colleague | The save must undo the colleague's and that one, which must still have had their work | Either comparison alone. With only the second, which was built first, taking back one's own large edit conflicted (Z160) |
 | The name was empty for a while | A workstation remembers the last colleague's version at each name that it knows | |
 
 A save that follows its own process's, or is made under a lock, is not compared with a colleague's earlier version, so autosaves cost nothing more. Any other save within 256 versions of a colleague's now asks for the history and reads up to six versions.
 Honest turns at one word, such as a counter without a lock, now give a quiet notice. So do those in a format that names its author's machine.
 
 Two faults of the first attempt were found meanwhile. Content made a conflict at Blender's scratch name, which brought [O146](bugs/O146-leftover-scratch-file-froze-saves.md) back. And `tar` names its user in every header, which outweighed a kept line (Z124).
+A tester then broke three of these changes within half an hour. The exemption for scratch names covered `sedan.obj` (Z164), so it now needs the version to be unread. Any shared text excused a binary file, even a date,
+and keeping three quarters of an added line excused two like rows of a table (Z165). Both are now weighed as above.
 
 ## Left
 

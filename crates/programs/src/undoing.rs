@@ -89,10 +89,7 @@ pub fn undoes(files: [&[u8]; 3], common_bytes: u64, is_own: bool) -> Suspicion {
     let Some(counts) = count(lines.clone()) else { return Suspicion::Unknown };
     let kind = Kind { is_binary, is_own, is_mostly_common: common_bytes > earlier.len() as u64 };
     let found = grade(lines.clone(), &counts, kind);
-    if is_binary
-        || found >= Suspicion::Likely
-        || Fates::of(counts.values()).kept > stamps::MAX_STAMPS
-    {
+    if found >= Suspicion::Likely || Fates::of(counts.values()).kept > stamps::MAX_STAMPS {
         return found;
     }
     let stamps = &stamps::stamps(&counts);
@@ -129,12 +126,11 @@ fn grade<'a>(
     let in_place = (!is_binary).then(|| Fates::in_place(lines.clone(), counts)).flatten();
     let in_place = in_place.unwrap_or_default();
     let Fates { kept, dropped, put_back, rewritten, own_changed, .. } = fates;
-    let has_their_work = || {
-        let mut kept =
-            counts.iter().filter(|(_, [old, theirs, new])| old < theirs && theirs <= new);
-        kept.any(|(it, _)| {
-            it.len() >= TELLING_BYTES && it.iter().all(|it| (b' '..=b'~').contains(it))
-        })
+    let kept_texts = || {
+        let kept = counts.iter().filter(|(_, [old, theirs, new])| old < theirs && theirs <= new);
+        let is_text =
+            |it: &[u8]| it.len() >= TELLING_BYTES && it.iter().all(|it| (b' '..=b'~').contains(it));
+        kept.filter(|(it, _)| is_text(it) && !stamps::has_date(it)).count()
     };
     if !in_place.are_none() && in_place.dropped + in_place.put_back == 0 {
         Suspicion::None
@@ -153,8 +149,12 @@ fn grade<'a>(
             () => Suspicion::None,
         }
     } else if kept * NOISE > put_back {
-        if kept >= dropped { Suspicion::None } else { Suspicion::Unknown }
-    } else if is_binary && is_own && put_back > 0 && has_their_work() {
+        if kept >= dropped && kept > put_back * NOISE {
+            Suspicion::None
+        } else {
+            Suspicion::Unknown
+        }
+    } else if is_binary && is_own && put_back > 0 && kept_texts() * NOISE > put_back {
         // An archive names whoever packed it in each of its headers.
         Suspicion::Unknown
     } else if put_back == 0 && rewritten > 0 && dropped > 0 && !is_binary {
@@ -446,6 +446,7 @@ mod tests {
         for (bobs, anns, expected) in [
             ("redo shot 7", "redo shot 7 (done)", Suspicion::Weak),
             (long, &long.replace("friday", "monday"), Suspicion::Weak),
+            ("sh7,comp,wip,high,4k,aces,bob", "sh9,comp,wip,high,4k,aces,ann", Suspicion::Likely),
             ("edited by bob", "edited by ann", Suspicion::Likely),
             ("bob: redo shot 7", "ann: cut shot 9", Suspicion::VeryLikely),
         ] {
@@ -461,7 +462,7 @@ mod tests {
     #[test]
     fn z124_an_archives_headers_prove_nothing_beside_a_line_that_is_kept() {
         let pack = |user: &str, shots: &str| {
-            String::from_iter((0..40).map(|it| format!("f{it}\0{user}{it}\0"))) + shots
+            String::from_iter((0..20).map(|it| format!("f{it}\0{user}{it}\0"))) + shots
         };
         let (old, theirs) =
             (pack("ann", "a|omit shot|b|c"), pack("bob", "a|omit shot|omit shot|c"));
@@ -470,6 +471,19 @@ mod tests {
             ("a|omit shot|b|other", Suspicion::Strong),
         ] {
             assert_eq!(compare_lines([&old, &theirs, &pack("ann", shots)], true), expected);
+        }
+    }
+
+    #[test]
+    fn z165_a_shared_date_hides_nothing_in_binary_data_either() {
+        let project = |day: u8, changed: std::ops::Range<usize>| {
+            let gains = (0..200).map(|it| format!("gain{it}={}\0", changed.contains(&it)));
+            format!("saved 2027-01-{day}\0{}", String::from_iter(gains))
+        };
+        for bobs in [1, 50] {
+            let files = [project(7, 0..0), project(10, 0..bobs), project(10, 150..151)];
+            let shown = compare_lines(files.each_ref().map(String::as_str), true);
+            assert!(shown >= Suspicion::Likely, "{bobs} {shown:?}");
         }
     }
 

@@ -61,14 +61,14 @@ async fn suspicion(parts: &Parts, of: &Replacement) -> Option<Suspicion> {
         if strongest >= Suspicion::Strong {
             break;
         }
-        let files = [earlier, of.own.unwrap_or(theirs), of.content];
-        let found = compare(&stored, files, is_own).await.unwrap_or(Suspicion::Unknown);
-        // People may undo their own work. It is the colleague's only if it still has theirs.
-        if let Some(own) = of.own
-            && (found < Suspicion::Likely
-                || compare(&stored, [earlier, theirs, own], true).await != Some(Suspicion::None))
-        {
-            continue;
+        let files = [earlier, theirs, of.content];
+        let mut found = compare(&stored, files, is_own).await.unwrap_or(Suspicion::Unknown);
+        // People may undo a colleague's work in steps. An outdated save undoes their own with it.
+        if let Some(own) = of.own.filter(|_| found >= Suspicion::Likely) {
+            let had_theirs = compare(&stored, [earlier, theirs, own], true).await;
+            let undoes_own = compare(&stored, [earlier, own, of.content], is_own).await;
+            let undoes_own = undoes_own.filter(|_| had_theirs == Some(Suspicion::None));
+            found = found.min(undoes_own.unwrap_or(Suspicion::None));
         }
         strongest = strongest.max(found);
     }

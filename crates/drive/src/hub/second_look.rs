@@ -58,8 +58,8 @@ impl Drive {
             || proof.is_deliberate
             || proof.refills_own_move
             || is_backups_name(&put.at.name)
-            // What a save has left at its scratch name is nobody's to undo.
-            || (put.base.is_unread() && self.settings.is_temporary(&put.at.name));
+            // What a save has left at its scratch name is nobody's to undo, and nobody reads it.
+            || (self.settings.is_temporary(&put.at.name) && !self.judge().was_read(base, &proof.uids) && put.base.is_unread());
         // Without a proof to take away, its owners are told already.
         if is_exempt && (own.is_some() || !proof.loaded.contains(&base)) {
             return None;

@@ -427,3 +427,22 @@ fn calls_1000020989_reading_its_own_rewrite_gives_a_program_no_version_that_its_
     sync(&mut a, &mut b);
     assert_eq!((hub.conflicts(), b.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }
+
+#[test]
+#[should_panic(expected = "they are only told")]
+fn known_bug_o180_a_loaded_file_at_a_temporary_name_is_no_backup_either() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    ["p/g", "p/f.tmp"].iter().for_each(|it| b.write(&process(), it, "bob"));
+    sync(&mut b, &mut a);
+    ["p/g", "p/f.tmp"].iter().for_each(|it| _ = a.read(&editor, it));
+    a.rename(&editor, "p/g", "p/f.tmp").unwrap();
+    a.write(&editor, "p/g", "next");
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f.tmp");
+    b.write(&process(), "p/f.tmp", "later");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f.tmp").unwrap();
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts() == ["/p/f.tmp"] || b.was_told("deleted"));
+    assert_eq!(hub.conflicts(), ["/p/f.tmp"], "they are only told");
+}

@@ -422,14 +422,18 @@ fn k1_content_is_compared_with_another_users_save_and_never_with_ones_own() {
 }
 
 #[test]
-fn o146_content_makes_no_conflict_at_a_scratch_name() {
-    let ((_hub, mut a, mut b), ann) = (pair_with_file(), process());
-    a.write(&ann, "p/f@", "refused");
-    sync(&mut a, &mut b);
-    b.write(&process(), "p/f@", "refused too");
-    sync(&mut b, &mut a);
-    a.divert_next_batch = true;
-    a.write(&ann, "p/f@", "refused");
-    a.sync();
-    assert!(a.drive.replacement(&a.diverted[0], &[]).is_none_or(|it| it.is_exempt));
+fn o146_z164_content_makes_no_conflict_at_a_scratch_name_unless_that_was_read() {
+    for is_read in [false, true] {
+        let ((_hub, mut a, mut b), ann) = (pair_with_file(), process());
+        a.write(&ann, "p/f@", "refused");
+        sync(&mut a, &mut b);
+        b.write(&process(), "p/f@", "refused too");
+        sync(&mut b, &mut a);
+        is_read.then(|| a.read(&process(), "p/f@"));
+        a.divert_next_batch = true;
+        a.write(&process(), "p/f@", "refused");
+        a.sync();
+        let replacement = a.drive.replacement(&a.diverted[0], &[]);
+        assert_eq!(replacement.is_some_and(|it| !it.is_exempt), is_read);
+    }
 }

@@ -11,7 +11,9 @@ const MAX_CANDIDATES: usize = 1024;
 pub(super) fn stamps<'a>(counts: &HashMap<&'a [u8], [usize; 3]>) -> Vec<&'a [u8]> {
     let with = |wanted: [usize; 3]| {
         let lines = counts.iter().filter(|it| *it.1 == wanted).map(|it| *it.0);
-        Vec::from_iter(lines.filter(|it| it.iter().any(u8::is_ascii_digit)))
+        Vec::from_iter(
+            lines.filter(|it| it.iter().any(u8::is_ascii_digit) && str::from_utf8(it).is_ok()),
+        )
     };
     let all @ [old, both, theirs, new] = &[[1, 0, 0], [0, 1, 1], [0, 1, 0], [0, 0, 1]].map(with);
     if all.iter().map(Vec::len).sum::<usize>() > MAX_CANDIDATES {
@@ -37,7 +39,7 @@ fn label(line: &[u8]) -> Option<&[u8]> {
 }
 
 /// Or a time: `01-09`, `9:20`, `9.1.27`, a year, or a number that begins with one or counts seconds.
-fn has_date(line: &[u8]) -> bool {
+pub(super) fn has_date(line: &[u8]) -> bool {
     let is_pair = |it: &[u8]| it[0].is_ascii_digit() && it[2].is_ascii_digit();
     let mut runs = line.split(|it| !it.is_ascii_digit() && *it != b'.');
     line.windows(3).any(|it| is_pair(it) && b"-/:".contains(&it[1]))

@@ -7,7 +7,8 @@ use crate::Suspicion;
 
 /// Each line is held against every other.
 const MAX_LINES: usize = 64;
-/// Two people who add a line each can have fewer new words than this in common by chance.
+/// Two people who add a line each can have this many new words in common, such as a tag's, but then
+/// seldom differ in only one.
 const SHARED_WORDS: usize = 5;
 
 type Counts<'a> = HashMap<&'a [u8], [usize; 3]>;
@@ -70,7 +71,7 @@ pub(super) fn of_displaced_lines(counts: &Counts) -> Suspicion {
     old.for_each(|word| _ = coined.remove(word));
     let (kept, lost) = (theirs.intersection(&new).count(), theirs.difference(&new).count());
     let shared = coined.intersection(&new).count();
-    if (shared > 0 && lost == 0) || (shared >= SHARED_WORDS && kept >= 3 * lost) {
+    if (shared > 0 && lost == 0) || (shared >= SHARED_WORDS && lost == 1) {
         Suspicion::Weak
     } else if lost > kept.max(1) {
         Suspicion::VeryLikely

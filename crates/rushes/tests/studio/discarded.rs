@@ -158,6 +158,10 @@ fn k1_an_outdated_save_conflicts_after_a_shared_date_a_later_save_or_a_slow_refi
         ),
         ("extended", [first, "echo bob >> $F", "cp $F $L; sed -i 's/bob/bob ok/' $L; cp $L $F"]),
         ("honest", [first, edit, &format!("{own}; cp $F $L; {stale}; cp $L $F; {date} $F")]),
+        (
+            "retried",
+            [first, edit, &format!("{own}; cp $F $L; sed -i '100,300s/^/x/' $F; cp $L $F")],
+        ),
         ("undone", [first, edit, "sed -i s/bob/own/ $F; cp $L $F"]),
     ];
     let conflicts = vec!["dated", "later", "refilled", "appended"];
