@@ -40,8 +40,10 @@ While the data is being replaced, changes to the fork stay in the queue. They th
 
 **Cost.** A fork shows elsewhere only once its data has been saved.
 
-**Left.** A fork that is closed before its data is opened is a save by itself. So is any fork after a restart of the mount, or with `--wait-for-hub`, where its `close` would wait for ever.
-A fork that is emptied in one open and filled in the next is an empty version in between.
+**After a restart** (Z131, found by a tester) the held fork was sent, while its data was kept as unfinished. That it waits is now in its row of the queue, and a start goes on holding it (`clients::z131_*`).
+
+**Left.** A fork that is closed before its data is opened is a save by itself. Holding every fork for two seconds was rejected on paper: the fork that ends one whole save would be taken back with the next, if that was cut short.
+So is any fork with `--wait-for-hub`, where its `close` promises a commit, and would wait for ever. A fork that is emptied in one open and filled in the next is an empty version in between.
 
 ## A named stream outlasts a lost client
 

@@ -17,3 +17,5 @@ had 8 misses in 29 saves, and none on a local disk. The count is then truly zero
 forgets the inode, since an unsent version's go once it is committed. A writer that had found the old file gets an error.
 
 The tester also noted ACCESS_DENIED for up to 0.3% of reads beside saves in place that run flat out. That had no script, and was not traced.
+
+`smb::w77_a_reader_*` failed twice by chance, on a build from the middle of the work on release 2, and no log was kept. It then passed 160 runs on a busy machine, so that is not traced either.

@@ -13,4 +13,6 @@
 **Cost.** That client cannot make `A.txt` again while `a.txt` exists, and a change to `a.txt` is refused for five seconds after such a miss. `cp -al` fails at a file such as `yarn.lock`.
 Each change by a client in such a project reads the folder's bases, which was not timed.
 
-**Left.** Deleting the missing name once more deletes its twin, whose owner is told.
+**Deleting the missing name once more** deleted its twin, and renaming it moved that. Both are now refused in the same way (`y20_nor_*`), so a client must wait five seconds between deleting two twins.
+
+**Left.** After those five seconds the mount cannot tell which name was meant, but Samba looks for it anew at each request.
