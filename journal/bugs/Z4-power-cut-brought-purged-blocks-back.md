@@ -6,6 +6,6 @@
 
 **Fix.** Each folder that a batch has touched is synced before the batch is answered (`Folder::delete_all`).
 
-**Test.** None in the repository, since it takes btrfs and a power cut.
+**Test.** `purging::verifying::z4_*`, on btrfs.
 
 **Cost.** Up to 256 syncs for a batch of 1,000 blocks. Names are sorted, so a large round makes far fewer.

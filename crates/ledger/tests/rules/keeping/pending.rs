@@ -64,6 +64,16 @@ fn e4_a_purge_erases_at_once_and_spares_its_blocks_until_every_workstation_has_r
 }
 
 #[test]
+fn limit_e19_a_purge_that_cannot_wait_keeps_nothing_for_an_image_of_a_disk_that_has_reported() {
+    let (mut studio, _) = with_store();
+    let show = studio.purged("show", 2);
+    // An image from before this is a machine that was only switched off, and so may copy the clip.
+    studio.pass(1, &[]);
+    studio.run_round();
+    assert_eq!((studio.spared(Sparing::Held), studio.awaited(show)), (Vec::new(), None));
+}
+
+#[test]
 fn e4_letting_go_for_one_purge_leaves_the_workstations_other_holds() {
     let (mut studio, v1) = retaining();
     studio.commit(A, save_of(&v1, 4));

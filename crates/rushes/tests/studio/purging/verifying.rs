@@ -75,3 +75,36 @@ fn z45_a_snapshots_checkpoint_of_a_recording_is_verified() {
     it.a.rushes(&["sync", ".", "--archived"]);
     assert_eq!(it.admin(&["verify"])["versions"], 2);
 }
+
+#[test]
+fn z4_a_power_cut_brings_no_purged_block_back() {
+    use std::process::Command;
+    // ext4 syncs a deletion with any later file, and btrfs does not.
+    let mount = |disk: &std::path::Path, image| {
+        let image = disk.with_extension(image);
+        succeed(Command::new("mount").args(["-o", "loop,commit=300"]).arg(image).arg(disk))
+    };
+    let prepare = |lab: &rushes_lab::Lab| {
+        let disk = lab.node("store-1")?.disk().to_owned();
+        fs::create_dir_all(&disk)?;
+        fs::File::create_new(disk.with_extension("btrfs"))?.set_len(512 * MIB)?;
+        succeed(Command::new("mkfs.btrfs").arg("-q").arg(disk.with_extension("btrfs")));
+        mount(&disk, "btrfs");
+        Ok(())
+    };
+    let it = Years::up_after(|spec| spec, prepare);
+    let disk = it.studio.node("store-1").unwrap().disk().to_owned();
+    it.save("junk/plate.mov", 1);
+    succeed(Command::new("sync").arg("-f").arg(&disk));
+    it.a.shell("rm -r junk");
+    it.a.sync();
+    it.admin(&["purge", "junk", "--now", "--yes"]);
+    it.finish_purges();
+    assert_eq!(it.bucket_mib(), 0);
+    it.studio.kill(&["store-1"]).unwrap();
+    let images = ["btrfs", "survivor"].map(|it| disk.with_extension(it));
+    succeed(Command::new("cp").arg("--sparse=always").args(images));
+    succeed(Command::new("umount").arg(&disk));
+    mount(&disk, "survivor");
+    assert_eq!(it.bucket_mib(), 0);
+}
