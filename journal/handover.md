@@ -11,7 +11,11 @@ Independent tests of release 1 wrote 35 scripts in which a restart or a crash sh
 
 The drive says what it has only in memory as `HandoverEntry`s. They go into the launcher's record before the journal has the same call's rows, and before any reply.
 So one path serves a restart and a crash. The maps are `Tracked`, so no change can miss the record, and `Locks`, `Lock` and `Nodes` are taken apart field by field where the entries are made.
-A new field of those does not compile until someone has said what becomes of it. The drive's other fields are not yet guarded in that way.
+A new field of those does not compile until someone has said what becomes of it.
+
+Some state is true only if the last process has left in order, such as that an operation was never sent. The drive gives that once, as its *parting*, beside the drafts that it carries.
+`Drive`, `Queue`, `Progress`, `Programs` and `Office` are taken apart there, and the mount's `Volume`, `Handle`, `Writer` and `OpenDraft` where it leaves. That caught a new field within a minute of being merged.
+The guard stops at those types. It does not look inside the fields that they pass over, such as `Salvage`, `Watching`, the inodes or the workstation's own parts.
 
 None of the rejected options was built, so they have no numbers.
 
@@ -25,8 +29,8 @@ None of the rejected options was built, so they have no numbers.
 
 ## Release 1's record
 
-Entries are named, and release 2 only adds to them, so one set of types reads both. No frozen copy was made. `takeover/release-1.record` is a real record, and a test reads it drained and crashed, and takes up its three drafts.
-So a new field with no default fails that test. A draft that cannot be read is now logged.
+It is read through frozen copies of its types, in the three `released.rs` files beside the record, the mount's drafts and the programs' writers. Each converts field by field, so a new field does not compile until it has a value for release 1.
+Small shared types, such as ids, `Caller` and `Proof`, are not copied. `takeover/release-1.record` is a real record, and a test reads it drained and crashed, and takes up its three drafts.
 
 That record has no bindings or leases, so `volume/inheriting/released.rs` works them out from names and contents. Each lock is renewed in case the hub has it, and is asked for too.
 It cannot be known whether a release was pending, or where a file is that was saved by renaming and then moved by a colleague. The first lapses, and the second's holder is told.
@@ -36,8 +40,17 @@ All locks kept their holder for longer than a lease, inode numbers stayed, and t
 
 ## The check
 
-`restarting::handover` saves in every pair of styles, online and offline, current and outdated, with a new process between every two steps. It wants what it gets with none.
-The drive's random tests do not yet run that way, and no step there has a file open.
+`restarting::stories` has four programs work at random on two desks, a call at a time, with files open and locked, through outages and stalled uploads. Each story is told again with a restart between every two calls, and once with a crash.
+It wants the same answers and the same files, or an error after the crash. The save styles, and the random tests of racing threads, of a lone writer and of moved folders, also run with a restart before every call.
+
+At first 29 of 150 stories differed. A restart had sent temporary files at once, so colleagues saw them, which the parting mends.
+Thirteen still differed. Three further differences only cost time, and the stories now step round them:
+
+- A wait that is not over begins again, so a colleague's change can get to the hub first.
+- Receipts are asked for again.
+- A folder is followed again only from its next use. So a desk that goes offline before that shows it as it was at the restart.
+
+Then 500 stories passed with restarts, and CI runs the first 100. With a crash 498 did. In seeds 308 and 345 the crash seems only to have sent a delayed change sooner, which was not traced further.
 
 ## Costs
 

@@ -27,7 +27,7 @@ those calls, and counted towards the process's memory. The record is shortened o
   The helper's process is recorded, and its changes are refused.
 - **Threads inside the kernel.** Dropping a name waits for the requests in its folder, and cannot be killed. If the process dies then, that thread keeps its descriptors, so the data folder stays locked
   against the only process that could answer. Having the launcher answer those requests would fail bystanders' reads. Instead such notices are sent from threads that have no descriptor but the device,
-  and the launcher goes by its socket closing, not by the exit. This was found by reading, and the hang has not been provoked.
+  and the launcher goes by its socket closing, not by the exit. This was found by reading. Testers [later provoked that hang](bugs/Z2-a-killed-mount-hangs-its-programs.md) where no successor follows.
 - **Nodes.** A file that was saved by renaming has another node id in the next process. An open file is found by its node, or else by the last name that led to it.
 - **`clone_fd`.** With a descriptor for each thread, the kernel fails the requests that a dead thread had taken. The threads now share one.
   On an idle machine, in turn with `d652dc00`, a movie read at 1.93, 1.65 and 1.81 GB/s against 1.82, 1.79 and 1.85. With sixteen threads it was 2.01, 1.76 and 1.78 against 1.86, 1.89 and 1.87. So no cost shows.

@@ -14,3 +14,4 @@ So for them the folder is bare while that runs. Whatever lands there is moved in
 **Cost.** After a crash, root's mount table has two rows for the folder.
 
 **Rejected on paper.** A bare folder that is read-only does not stop root, and `fusermount3` refuses it.
+Nor can `fusermount3` mount over the old drive while a last worker still answers for it, since Linux lets no set-user-id program look at an ordinary user's FUSE mount. That was reasoned, and not tried.

@@ -52,10 +52,20 @@ fn act(station: &mut Station, random: &mut StdRng, text: &str) -> String {
 
 #[test]
 fn c13_c22_no_shuffling_of_folders_lets_a_save_replace_what_its_program_never_read() {
+    shuffle(STORIES, false);
+}
+
+#[test]
+fn nor_does_it_with_a_restart_before_every_call() {
+    shuffle(STORIES / 5, true);
+}
+
+fn shuffle(stories: u64, restarts_always: bool) {
     let mut checked = 0;
-    for seed in 0..STORIES {
+    for seed in 0..stories {
         let mut random = StdRng::seed_from_u64(seed);
         let ((hub, mut a, mut b), editor) = (pair(), process());
+        (a.restarts_always, b.restarts_always) = (restarts_always, restarts_always);
         let mut file = format!("{}/f", ["p/a", "p/a/x"].choose(&mut random).unwrap());
         ["p/a", "p/a/x"].iter().for_each(|it| _ = b.mkdir(it).unwrap());
         let [has_missed, is_late, renames, forgets] = [(); 4].map(|()| random.random_bool(0.3));
@@ -106,5 +116,5 @@ fn c13_c22_no_shuffling_of_folders_lets_a_save_replace_what_its_program_never_re
         assert!(hub.entry(&file).is_conflicted(), "seed {seed}, at {file}: {story:?}");
         checked += 1;
     }
-    assert!(checked > STORIES / 3, "{checked}");
+    assert!(checked > stories / 3, "{checked}");
 }

@@ -43,8 +43,9 @@ struct Thread {
     reading: Option<Stat>,
 }
 
-fn race(seed: u64) -> Result<(), Vec<String>> {
+fn race(seed: u64, restarts_always: bool) -> Result<(), Vec<String>> {
     let (hub, mut a, _b) = pair_with_file();
+    a.restarts_always = restarts_always;
     let (program, mut random) = (process(), StdRng::seed_from_u64(seed));
     let mut threads = THREADS.map(|_| Thread::default());
     let (mut closed, mut trace) = (Vec::<Opened>::new(), Vec::new());
@@ -98,7 +99,17 @@ fn race(seed: u64) -> Result<(), Vec<String>> {
 
 #[test]
 fn w16_a_program_whose_threads_race_on_a_file_never_conflicts_with_itself() {
-    let failures: Vec<_> = (0..SEEDS).filter_map(|seed| Some((seed, race(seed).err()?))).collect();
+    assert_no_race_conflicts(SEEDS, false);
+}
+
+#[test]
+fn nor_does_it_with_a_restart_before_every_call() {
+    assert_no_race_conflicts(SEEDS / 30, true);
+}
+
+fn assert_no_race_conflicts(seeds: u64, restarts_always: bool) {
+    let failure = |seed| Some((seed, race(seed, restarts_always).err()?));
+    let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
     let shortest = failures.iter().min_by_key(|(_, trace)| trace.len());
     assert!(failures.is_empty(), "{} seeds, such as {shortest:#?}", failures.len());
 }

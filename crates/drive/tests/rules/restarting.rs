@@ -2,6 +2,7 @@
 
 mod handover;
 mod lone_writer;
+mod stories;
 
 use std::time::Duration;
 

@@ -163,7 +163,7 @@ fn outcome(styles: [Style; 2], [is_offline, is_outdated]: [bool; 2], hands_over:
         b.write(&colleague, "p/f", "theirs");
         sync(&mut b, &mut a);
     }
-    a.hands_over_in_saves = hands_over;
+    a.restarts_always = hands_over;
     let answers = [0, 1].map(|nth| a.save(&editor, "p/f", &format!("save {nth}"), styles[nth]));
     a.connect();
     sync(&mut a, &mut b);

@@ -68,8 +68,18 @@ fn disturb(hub: &Hub, a: &mut Station, rng: &mut StdRng) {
 
 #[test]
 fn o47_renames_and_refills_lose_no_closed_save_in_a_crash() {
-    for seed in 0..500 {
+    write_alone(500, false);
+}
+
+#[test]
+fn nor_do_they_with_a_restart_before_every_call() {
+    write_alone(50, true);
+}
+
+fn write_alone(seeds: u64, restarts_always: bool) {
+    for seed in 0..seeds {
         let (hub, mut a, mut b) = pair();
+        a.restarts_always = restarts_always;
         let (mut rng, mut files, editor) = (StdRng::seed_from_u64(seed), Files::new(), process());
         for step in 0..12 {
             change(&mut a, &editor, &mut rng, &mut files, format!("v{step}"));

@@ -110,6 +110,7 @@ impl Station {
 
     /// `open` with `O_CREAT`.
     pub fn open(&mut self, caller: &Caller, text: &str, flags: OpenFlags) -> Result<Opened, Errno> {
+        self.between_calls();
         let (folder, name) = self.split(text)?;
         let opened = match self.look(caller, text) {
             Ok(stat) => self.call(|drive, now| drive.open_write(now, caller, stat.node, flags)),
@@ -124,7 +125,41 @@ impl Station {
         } else if flags.truncate {
             self.disk.drafts.insert(opened.draft, String::new());
         }
+        self.writers.insert(opened.handle);
         Ok(opened)
+    }
+
+    /// A restart gives a draft a new id.
+    fn draft_of(&self, opened: &Opened) -> DraftId {
+        self.drive.draft_of_writer(opened.handle).unwrap_or(opened.draft)
+    }
+
+    pub fn text_of(&self, opened: &Opened) -> String {
+        self.disk.drafts[&self.draft_of(opened)].clone()
+    }
+
+    /// `flock` with `LOCK_EX` and `LOCK_NB`.
+    pub fn lock_open(&mut self, caller: &Caller, opened: &Opened) -> Result<(), Errno> {
+        let (node, seen) = (opened.node, Locker::Draft(self.draft_of(opened)));
+        if self.locked.contains_key(&node) {
+            return Err(Errno::Locked);
+        }
+        let (mode, takers) = (rushes_ledger::LockMode::Exclusive, vec![caller.process]);
+        self.run();
+        let answer = match self.drive.lock_awaits_saves(node) && self.drive.can_commit() {
+            true => Err(Errno::Locked),
+            false => self.call(|drive, now| drive.lock_for(now, node, seen, mode, takers.clone())),
+        };
+        match answer {
+            Ok(()) => _ = self.locked.insert(node, caller.process),
+            Err(_) => self.unlock_open(opened),
+        }
+        answer
+    }
+
+    pub fn unlock_open(&mut self, opened: &Opened) {
+        self.locked.remove(&opened.node);
+        self.drive.unlock(self.now(), opened.node);
     }
 
     pub fn open_empty(&mut self, caller: &Caller, text: &str) -> Result<Opened, Errno> {
@@ -133,22 +168,27 @@ impl Station {
 
     /// Makes `content` the draft's whole content.
     pub fn put(&mut self, opened: &Opened, content: &str) {
-        self.disk.drafts.insert(opened.draft, content.into());
+        self.between_calls();
+        self.disk.drafts.insert(self.draft_of(opened), content.into());
         self.drive.wrote(self.now(), opened.handle, None);
     }
 
     pub fn flush(&mut self, caller: &Caller, opened: &Opened, killed: bool) {
+        self.between_calls();
         let flush = super::flush_by(caller.process, killed);
         let ticket = self.drive.flush(self.now(), opened.handle, flush);
         self.snapshot(ticket);
     }
 
     pub fn fsync(&mut self, opened: &Opened) {
+        self.between_calls();
         let ticket = self.drive.sync(self.now(), opened.handle);
         self.snapshot(ticket);
     }
 
     pub fn release(&mut self, opened: &Opened) {
+        self.between_calls();
+        self.writers.remove(&opened.handle);
         let ticket = self.drive.release(self.now(), opened.handle);
         self.snapshot(ticket);
     }
@@ -195,9 +235,6 @@ impl Station {
             Ok::<_, Errno>(())
         };
         for &step in style.shape().steps() {
-            if self.hands_over_in_saves {
-                self.hand_over(&[]);
-            }
             match step {
                 Step::Write { truncate } => write(self, text, truncate)?,
                 Step::WriteTemporary => write(self, &temporary, true)?,
@@ -221,6 +258,7 @@ impl Station {
     }
 
     pub fn rename(&mut self, caller: &Caller, from: &str, to: &str) -> Result<(), Errno> {
+        self.between_calls();
         _ = self.look(caller, to);
         let (from, to) = (self.split(from)?, self.split(to)?);
         self.call(|drive, now| drive.rename(now, caller, (from.0, &from.1), (to.0, &to.1), true))
@@ -231,6 +269,7 @@ impl Station {
     }
 
     pub fn unlink_as(&mut self, caller: &Caller, text: &str) -> Result<(), Errno> {
+        self.between_calls();
         let (folder, name) = self.split(text)?;
         self.call(|drive, now| drive.unlink(now, caller, folder, &name))
     }
