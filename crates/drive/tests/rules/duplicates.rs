@@ -277,3 +277,16 @@ fn y14_two_who_make_the_same_rename_make_no_twins() {
         assert_eq!(a.peek("p/g"), "edited");
     }
 }
+
+#[test]
+fn y14_nor_does_it_take_one_that_was_made_again() {
+    let (_hub, [(mut a, ann), (mut b, bob)]) = both_create("p/f", Style::Truncate);
+    a.disconnect();
+    a.rename(&ann, "p/f", "p/g").unwrap();
+    b.connect();
+    b.sync();
+    b.write(&bob, "p/f", "same");
+    b.sync();
+    meet(&mut b, &mut a);
+    assert_eq!(["p/f", "p/g"].map(|it| b.peek(it)), ["same"; 2]);
+}

@@ -82,15 +82,19 @@ impl<T: TablesMut> Step<'_, T> {
         twins.contains(&seen) || (seen == stored.entry.made_by && !twins.is_empty())
     }
 
-    /// Whether `seen` was one, until a colleague deleted it. Its rename still takes no other.
+    /// Whether `seen` was one, until a colleague deleted it or saved the same again. Its rename still takes no other.
     pub(super) fn is_dropped_twin(&self, op: &Op, stored: &Stored, seen: &Version) -> bool {
         let entry = &stored.entry;
+        let numbers = (seen.number + 1..=entry.version).rev().take(MAX_TWINS);
+        let later = numbers.filter_map(|it| self.tables.version(entry.id, it));
+        let mut alike =
+            later.filter(|it| it.kind.took_effect()).take_while(|it| it.content == seen.content);
         self.rules >= Rules::Ninth
             && seen.op != entry.made_by
             && seen.kind.took_effect()
             && seen.content.as_ref() == Some(&entry.content)
             && objection(op, stored, None).is_none()
-            && self.twins_if_duplicate(entry).is_some()
+            && alike.any(|it| self.twins_if_duplicate(entry.id, it.op).is_some())
     }
 
     /// The file no longer stands for that twin.

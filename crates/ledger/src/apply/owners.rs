@@ -177,17 +177,17 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// The earlier twins of the file's current version.
     pub(super) fn twins_of(&self, file: &Entry) -> Vec<OpId> {
-        self.twins_if_duplicate(file).unwrap_or_default()
+        self.twins_if_duplicate(file.id, file.made_by).unwrap_or_default()
     }
 
-    /// Set if the current version came as a duplicate, even once all its twins have gone.
-    pub(super) fn twins_if_duplicate(&self, file: &Entry) -> Option<Vec<OpId>> {
-        let twins = self.tables.row::<Owners>(&keys::owners(file.made_by))?.twins;
-        twins.filter(|it| it.0 == file.id).map(|it| it.1)
+    /// Set if that version came as a duplicate, even once all its twins have gone.
+    pub(super) fn twins_if_duplicate(&self, file: FileId, version: OpId) -> Option<Vec<OpId>> {
+        let twins = self.tables.row::<Owners>(&keys::owners(version))?.twins;
+        twins.filter(|it| it.0 == file).map(|it| it.1)
     }
 
     pub(super) fn take_twins(&mut self, file: &Entry) -> Vec<OpId> {
-        let twins = self.twins_if_duplicate(file);
+        let twins = self.twins_if_duplicate(file.id, file.made_by);
         if twins.is_some() {
             self.edit_owners(file.made_by, |it| it.twins = None);
         }
