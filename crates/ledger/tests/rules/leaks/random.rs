@@ -24,6 +24,8 @@ enum Thing {
 struct Pending {
     by: MachineId,
     sent: Submission,
+    /// What it moves, or else the folder that it is in.
+    about: FileId,
     project: FileId,
     things: BTreeSet<Thing>,
 }
@@ -33,6 +35,8 @@ struct World {
     dice: SmallRng,
     /// As release 1 queued them, changes do not name their projects. So those stay as they are.
     is_release_1: bool,
+    /// Of steps. Each run leaves half out, so that the rest meet more often.
+    kinds: Vec<u8>,
     /// Every state that a file has had. A program may still hold any of them.
     loaded: Vec<Entry>,
     pending: Vec<Pending>,
@@ -42,6 +46,8 @@ struct World {
     closed: BTreeMap<FileId, BTreeSet<Thing>>,
     public: BTreeSet<Thing>,
     made: BTreeSet<Thing>,
+    /// Each with its folder, and the files that a restore would put there.
+    snapshots: Vec<(u64, FileId, BTreeSet<Thing>)>,
     steps: Vec<String>,
 }
 
@@ -96,9 +102,16 @@ impl World {
         let own = &*format!("n{tag}");
         let (file_name, folder_name) =
             (*["a", "b", own].choose(dice)?, *["c", "d", own].choose(dice)?);
-        let (file, folder) = (live.choose(dice), inner.choose(dice).copied());
+        // Leaks take several changes of one thing, so those that have one on its way are preferred.
+        let is_busy = |it: &&Entry| self.pending.iter().any(|sent| sent.about == it.id);
+        let mut choose = |all: Vec<_>| {
+            let busy = Vec::from_iter(all.iter().copied().filter(is_busy));
+            let is_drawn = !busy.is_empty() && dice.random_bool(0.7);
+            if is_drawn { busy } else { all }.choose(dice).copied()
+        };
+        let (file, folder) = (choose(live.iter().collect()), choose(inner));
         let (fresh, mut moved) = (self.studio.creation(into, file_name, tag), None);
-        let change: Change = match dice.random_range(0..if self.is_release_1 { 26 } else { 32 }) {
+        let change: Change = match *self.kinds.choose(dice)? {
             0..3 => fresh.into(),
             3..6 => Put { new_file: fresh.new_file, ..save_of(file?, tag) }.into(),
             // A program saves what it loaded long ago, at that name or in whatever has its folder's path.
@@ -127,6 +140,9 @@ impl World {
             25 => {
                 self.studio.take_snapshot(tag.into(), into);
                 self.studio.do_chores();
+                let mut things = self.things_under(&self.studio.file(into).entry);
+                things.retain(|it| matches!(it, Thing::File(_)));
+                self.snapshots.push((tag.into(), into, things));
                 return None;
             }
             26 => labelling(file?, tag),
@@ -161,7 +177,8 @@ impl World {
         sent.meant.take_if(|_| self.is_release_1);
         let by = if is_crossing && [from, to].contains(&FileId::ROOT) { HUB } else { by };
         let project = moved.filter(|_| to == FileId::ROOT).map_or(to, |it| it.id);
-        self.pending.push(Pending { by, sent, project, things });
+        let about = moved.map_or(into, |it| it.id);
+        self.pending.push(Pending { by, sent, about, project, things });
         is_prompt.then(|| self.send(self.pending.len() - 1))
     }
 
@@ -185,12 +202,16 @@ impl World {
     }
 
     fn send(&mut self, at: usize) {
-        let Pending { by, sent, project, things } = self.pending.remove(at);
+        let Pending { by, sent, project, things, .. } = self.pending.remove(at);
+        let promoted = match sent.operation.change {
+            Change::MoveFolder { folder, ref to, .. } if to.folder == FileId::ROOT => Some(folder),
+            _ => None,
+        };
+        let closed = promoted.filter(|it| !self.projects.contains(&project_of(&self.studio, *it)));
         let verdict = self.studio.resend(by, &sent);
         if verdict.as_ref().is_ok_and(|it| it.file().is_some()) {
-            // A folder that becomes a project again may have lost its old members.
-            let Ok(Answer::Rights(guest)) = self.studio.ask(GUEST, Query::Rights) else { panic!() };
-            self.projects.retain(|it| guest.access(*it).is_some());
+            // A closed project's folder may have been the guest's project once.
+            self.projects.retain(|it| Some(*it) != closed);
             match by == GUEST || self.projects.contains(&project) {
                 true => self.public.extend(things),
                 false => self.closed.entry(project).or_default().extend(things),
@@ -225,6 +246,14 @@ impl World {
             reached.extend(in_name(&name).into_iter().chain(in_attributes(&attributes)));
             reached.extend(version.map(|it| Thing::File(it.0)));
         }
+        for (id, folder, things) in &self.snapshots {
+            let whole = Query::Frozen { folder: FrozenFolder::Whole(*id), from: Cursor::default() };
+            if self.studio.ask(GUEST, Query::File(*folder)).is_ok()
+                && self.studio.ask(A, whole).is_ok()
+            {
+                reached.extend(things);
+            }
+        }
         let notices = notices_for_guest(&self.studio);
         reached.extend(notices.iter().flat_map(|it| &it.path.0).filter_map(in_name));
         reached.retain(|it| self.made.contains(it) && !self.public.contains(it));
@@ -236,26 +265,32 @@ impl World {
 
 fn work_at_random(is_release_1: bool, part: u64) {
     (0..SEEDS).filter(|it| it % 4 == part).for_each(|seed| {
-        let (mut studio, _, cut) = studio();
+        let (mut studio, closed, cut) = studio();
         studio.folder(A, studio.project, "c");
         studio.folder(A, cut.id, "d");
-        let (loaded, pending, closed, public, made, steps) = Default::default();
-        let (dice, projects) = (SmallRng::seed_from_u64(seed), [studio.project].into());
+        for (folder, name) in [(cut.id, "a"), (closed, "a"), (closed, "b")] {
+            studio.create(A, folder, name, u8::MAX);
+        }
+        let (loaded, pending, closed, public, made, snapshots, steps) = Default::default();
+        let (mut dice, projects) = (SmallRng::seed_from_u64(seed), [studio.project].into());
+        let kinds = (0..if is_release_1 { 26 } else { 32 }).filter(|_| dice.random()).collect();
         let mut world = World {
             studio,
             dice,
             is_release_1,
+            kinds,
             loaded,
             pending,
             projects,
             closed,
             public,
             made,
+            snapshots,
             steps,
         };
         world.steps.push(format!("seed {seed}"));
         // The longer the queues, the more of the others' changes each one misses.
-        let haste = [0.6, 0.45, 0.3][seed as usize % 3];
+        let haste = [0.6, 0.4, 0.2][seed as usize % 3];
         for tag in 1..=STEPS {
             world.queue(tag);
             while !world.pending.is_empty() && (tag == STEPS || world.dice.random_bool(haste)) {
