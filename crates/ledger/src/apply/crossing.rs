@@ -45,12 +45,13 @@ impl<T: TablesMut> Step<'_, T> {
         mut seen: Version,
         site: &Site,
     ) -> Version {
-        if let Some(shared) = sent.meant.as_ref().and_then(|it| it.shared.as_ref())
-            && seen.attributes.xattrs != shared.attributes.xattrs
+        if let Some(meant) = &sent.meant
+            && !seen.attributes.xattrs.is_empty()
             && self.is_shared_at(stored, site)
         {
-            let known = &shared.attributes.xattrs;
-            seen.attributes.xattrs.retain(|name, value| known.get(name) == Some(value));
+            // Whoever meant to share nothing has not said which they knew.
+            let known = |name: &_| meant.shared.as_ref()?.attributes.xattrs.get(name);
+            seen.attributes.xattrs.retain(|name, value| known(name) == Some(value));
         }
         seen
     }

@@ -135,6 +135,14 @@ impl<T: TablesMut> Step<'_, T> {
         if lineage.ids.first().is_none_or(|it| known.contains(it)) {
             return Ok(());
         }
+        // That project has been moved into another, and this one stands in for it.
+        if let Some(meant) = &sent.meant
+            && self.lineage(meant.to).ids.len() > 1
+            && self.former_places(meant.to).iter().any(|it| it.folder == FileId::ROOT)
+            && !self.would_expose(meant.to, lineage.ids[0])
+        {
+            return Ok(());
+        }
         // A colleague may have moved it here from that project.
         let mut left = Vec::new();
         for &id in &lineage.ids {

@@ -113,3 +113,48 @@ fn z130_notices_name_no_project_that_their_user_has_lost() {
     let paths = Vec::from_iter(notices_for_guest(&studio).iter().map(|it| it.path.to_string()));
     assert_eq!(paths, ["/film/doc"]);
 }
+
+#[test]
+fn work_in_a_new_folder_goes_to_the_stand_in_of_a_project_that_has_moved() {
+    let (mut studio, closed, _) = studio();
+    let (film, project) = (studio.project, studio.file(closed).entry);
+    let (folder, making) = studio.making(closed, "new");
+    let making = queued(&mut studio, making);
+    let save = studio.creation(folder, "plan", SECRET);
+    let save = Submission {
+        ancestors: vec![FileId::ROOT, closed, folder],
+        folder_path: Some(DrivePath(vec![name("closed"), name("new")])),
+        meant: Some(Meant::new(closed, closed)),
+        ..studio.submission(save)
+    };
+    studio.commit(HUB, rename_of(&project, film, "closed"));
+    studio.resend(A, &making).unwrap();
+    let file = studio.resend(A, &save).unwrap().file().expect("it is refused");
+    assert_eq!(studio.file(file).path.to_string(), "/closed/new/plan");
+    assert_private(&studio);
+}
+
+#[test]
+#[should_panic(expected = "hidden trash is counted")]
+fn known_bug_usage_counts_only_the_trash_that_its_asker_may_see() {
+    let (mut studio, _, cut) = studio();
+    let (film, fees) = (studio.project, studio.create(A, cut.id, "fees", SECRET));
+    studio.commit(A, delete_of(&fees));
+    studio.commit(A, rename_of(&cut, film, "cut"));
+    let Ok(Answer::Usage(report)) = studio.ask(GUEST, Query::Usage(film)) else { panic!() };
+    assert_eq!(report.usage.trash_bytes, 0, "hidden trash is counted");
+}
+
+#[test]
+fn a_rename_that_meets_another_file_brings_no_attribute_from_where_its_own_has_gone() {
+    let (mut studio, closed, _) = studio();
+    let (film, file) = (studio.project, studio.create(A, studio.project, "a", 1));
+    let sent = queued(&mut studio, rename_of(&file, film, "b"));
+    let hidden = studio.commit(B, rename_of(&file, closed, "a"));
+    studio.commit(B, labelling(&hidden, SECRET));
+    let other = studio.create(B, film, "b", 2);
+    assert!(matches!(studio.resend(A, &sent), Ok(Verdict::Conflict { .. })));
+    let question = Query::History { file: other.id, from: Cursor::default() };
+    let Ok(Answer::History(page)) = studio.ask(GUEST, question) else { panic!() };
+    assert!(page.items.iter().all(|it| it.attributes.xattrs.is_empty()));
+}
