@@ -85,4 +85,21 @@ Each leak was put back in turn, and a random test failed at this seed.
 | Work follows a file, or a folder, to new readers | 2 and 20 |
 | A desk goes by paths | 55, in the drive's |
 
-Neither draws snapshots, changes of rights or renames of projects. Those have only their own cases.
+Those seeds are of the first version, which drew no snapshots, changes of rights, attributes or moves of projects, and took whatever a move carried for shared. So it was blind to the next eight leaks.
+The ledger's now draws them all, follows names and attributes as well as contents, and counts only what a mover could see when she made the move. The drive's also draws renames of files, and folders and projects that become each other.
+
+With every kind of step equally likely, Z128 put back survived all 120 seeds. Now each run leaves half of the kinds out, and prefers files that have a change on its way.
+
+| Put back | Seed |
+|---|---|
+| A move takes what its mover had not seen (Z128) | 79 |
+| Projects are guessed from folders (Z126, Z127) | 92 |
+| A stand-in in a folder that has left (Z120) | 98 |
+| An old grant returns (Z121) | 36 |
+| A snapshot restores what stayed behind (Z123) | 86 |
+| Notices are not checked (Z130) | Fails; seed not noted |
+| A folder's move is made long after it failed | 16 |
+| Another project's version or history, the trash, following | 16, 16, 11 and 1 |
+
+It still misses four, which have only their own cases or none: a snapshot's former names (Z122), a revived folder's name, a later attribute, and a move whose source has left, which has no case.
+Neither test draws Z129, which needs a save on a queued one. Seed 158, which CI does not run, found a real leak: a rename that met another file brought an attribute from the project that its own file had gone to.

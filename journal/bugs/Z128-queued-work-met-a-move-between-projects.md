@@ -23,4 +23,7 @@ Reading found three more routes, which the same change closes.
 **Costs.** Each queued change carries two more ids, and each notice one. A move to new readers reads the history that its mover had not heard of.
 If a colleague's version is among that, even a side that lost long ago, the moved file starts a new history. A notice that is held back is not shown when access returns, if a later one has been.
 
-**Not fixed.** `usage` counts the bytes of trash that its asker may not see, as tallies go by folder. An import's hidden copies are committed files of their folder, and move with it.
+The tester's generators also showed a needless refusal: once a whole project had moved, saves in a folder that was made offline were refused, though the folder was made in a stand-in. They now go there.
+
+**Not fixed.** Queued work for a project that has since become a folder is held or set aside if its author may not make projects. Nothing is lost, but `status` may call its folder unknown.
+`usage` counts the bytes of trash that its asker may not see, as tallies go by folder. An import's hidden copies are committed files of their folder, and move with it.
