@@ -103,3 +103,4 @@ With every kind of step equally likely, Z128 put back survived all 120 seeds. No
 
 It still misses four, which have only their own cases or none: a snapshot's former names (Z122), a revived folder's name, a later attribute, and a move whose source has left, which has no case.
 Neither test draws Z129, which needs a save on a queued one. Seed 158, which CI does not run, found a real leak: a rename that met another file brought an attribute from the project that its own file had gone to.
+Seeds 440 and 894 fail wrongly: the mover's own earlier save goes with her file, which the test does not expect. The other seeds up to 440, and from 500 to 894, found nothing before the runs stopped there.
