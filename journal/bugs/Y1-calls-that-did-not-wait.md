@@ -33,6 +33,7 @@ Sending the shell a signal would end the script, but also a farm's agent that is
 |---|---|---|---|
 | Z100 | A restart or a crash made a waiting unlock succeed, since the request came again and found nothing to do | A resent unlock vouches for its file, and one through a lost handle fails | `ephemeral::z100_*` |
 | Z163 | A crash ended an exit's wait | The `close` of a lost handle waits for its file's queued saves. A stop of the mount still ends the wait, and `mount` then exits 1 | `ephemeral::z163_*` |
+| Z101 | `command > f && sync f` succeeded with `f` old, after the command had met an EIO on the drive (E36) | The drive remembers the version that such a replacement left, and `fsync` fails while the name shows it | `failed_reads::z101_*` |
 | None | `fsync` succeeded while the file's move to a backup's name, or its folder's rename, was queued | It vouches for those too | `vouching::y1_*` |
 | Z105 | With `all`, a rewound listing and `stat .` gave old answers | Both wait for news, and the kernel keeps no folder's attributes there but the root's | `waiting_for_hub::z105_*` |
 

@@ -180,12 +180,33 @@ impl Drive {
     /// Whether the hub lacks a save of the subject that is no longer in the queue.
     pub fn is_set_aside(&self, subject: Subject) -> bool {
         let Subject::Content(node) = subject else { return false };
+        if !self.unsaved.is_empty() && self.spot_of(node).is_some_and(|it| self.is_unsaved(&it)) {
+            return true;
+        }
         let mut missing = self.queue.missing.iter();
         missing.any(|(kept, it)| {
             !it.is_contested
                 && self.queue.kept_at(*kept).is_some()
                 && self.spot_of(node).is_some_and(|spot| spot == it.at)
         })
+    }
+
+    /// The draft's file stays at its last save. A shell or an exit does not hear of that, so a later
+    /// `fsync` must.
+    pub(super) fn note_unsaved(&mut self, id: DraftId) {
+        let outdated = self.unsaved.keys().filter(|it| !self.is_unsaved(it)).cloned();
+        Vec::from_iter(outdated).iter().for_each(|it| _ = self.unsaved.remove(it));
+        let spot = self.place_of_work(id).map(|it| it.spot());
+        if let Some(spot) = spot
+            && let Some(version) = self.shown_at(&spot).and_then(|it| it.version())
+        {
+            self.unsaved.insert(spot, version);
+        }
+    }
+
+    fn is_unsaved(&self, spot: &Spot) -> bool {
+        let shown = || self.shown_at(spot)?.version();
+        self.unsaved.get(spot).is_some_and(|it| shown() == Some(*it))
     }
 
     pub fn spot_of(&self, node: NodeId) -> Option<Spot> {

@@ -23,6 +23,9 @@ impl Drive {
                 self.tell_cut_short(now, id, "its client's connection was lost");
             }
         }
+        if let Some(handle) = self.drafts.handles.get(&by).filter(|it| it.unsaved.has_failed_read) {
+            self.note_unsaved(handle.draft);
+        }
         let close = self.judge_mut().note_close(now, by, flush);
         let handle = self.drafts.handles.get(&by)?;
         let draft = &self.drafts.all[&handle.draft];
@@ -189,10 +192,11 @@ impl Drive {
                 self.queue.uploads.let_go(&snapshot);
             }
             None if has_gone => {
+                self.note_unsaved(id);
                 let path = self.path_to(&self.drafts.all[&id].place);
                 self.tell(now, path, "stays at its last save: later writes did not reach the disk");
             }
-            None => {}
+            None => self.note_unsaved(id),
         }
         if part == Part::Own && has_gone && ticket.draft != id {
             self.tasks.push_back(Task::DropDraft(ticket.draft));

@@ -37,6 +37,7 @@ impl Drive {
             recorded: _,
             withheld: _,
             flocked: _,
+            unsaved: _,
             abandoned: _,
             mirror: _,
             reservations: _,

@@ -42,3 +42,22 @@ fn e36_a_replacement_that_was_synced_before_the_failure_becomes_a_side() {
         assert_eq!(a.was_told("could not read"), !is_closed);
     }
 }
+
+#[test]
+fn z101_nothing_vouches_for_the_file_until_it_is_saved_again() {
+    let ((_hub, mut a, _b), task) = (pair_with_file(), process());
+    let is_set_aside = |a: &mut Station| {
+        let node = a.stat("p/f").unwrap().node;
+        a.drive.is_set_aside(rushes_drive::Subject::Content(node))
+    };
+    let opened = a.open_empty(&task, "p/f").unwrap();
+    a.drive.note_failed_read(a.now(), &[task.process]);
+    a.put(&opened, "output");
+    a.close(&task, &opened);
+    a.sync();
+    assert!(is_set_aside(&mut a));
+    a.restart();
+    assert!(is_set_aside(&mut a));
+    a.write(&task, "p/f", "output");
+    assert!(!is_set_aside(&mut a));
+}

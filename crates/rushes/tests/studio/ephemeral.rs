@@ -113,6 +113,7 @@ fn y1_a_close_whose_error_nobody_would_hear_waits_out_any_outage() {
         python("heard", "os.close(f)"),
         python("failed", "os._exit(1)"),
         start("printf new > new && sync new"),
+        start("printf + >> cold && sync cold"),
     ];
     failing.into_iter().for_each(|mut it| assert!(!it.wait().unwrap().success()));
     assert!(!start("printf late > late").wait().unwrap().success());
