@@ -27,3 +27,6 @@ asked again after the last one began to wait.
 **Cost.** EDEADLK came after 1.0 to 1.2 s, in four runs.
 
 **Left.** Offline, nobody looks for cycles. A waiter names at most 1,024 locks, and a file remembers as many waiters. Past either, a cycle may only wait.
+
+**What that broke (Z182).** A tester interrupted the waiter while the hub's answer was on its way, and the next caller on that desk got its EDEADLK. Any other
+asker now asks again (`z182_*`).

@@ -13,5 +13,9 @@ lacks, and tells its user. For the 20 seconds in which such a hub grants no new 
 
 **Cost.** That wait, which also follows a spell in which the hub had no room for leases.
 
-**Left.** The new lock file is empty. A lock that is a folder is only named as undone, and so is the removal of a lock file that is back.
+**What that missed.** A second tester found that a lock folder still got a second holder (Z180). And each lock was made again empty, which turned a
+symlink into a file and emptied a small `uv.lock` (Z181). Each now comes back as it was (`z180_z181_*`).
+
+**Left.** The hub does not know which folders are locks, so a colleague who makes one before its holder is back gets it too. A lock file whose bytes nobody has
+does not come back. The removal of a lock file that is back is only named as undone.
 A desk that stays away for those 20 seconds can lose its lock, and its notice does not say whether it has.

@@ -6,7 +6,7 @@
 
 **Fix.** A restore of a folder removes no lock's name inside it. It restores all else, names the lock, and fails.
 
-**Test.** Only the tester's script.
+**Test.** `snapshots::z50_*`.
 
 **Cost.** A newer `yarn.lock` stays too, until it is deleted by hand. An old lock file still comes back, with no holder.
 

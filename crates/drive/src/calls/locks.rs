@@ -245,7 +245,13 @@ impl Drive {
         if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
             self.unlock(now, node);
         }
-        if let Some(refusal) = self.take_refusal(node) {
+        // A deadlock is its asker's alone, and that may have been interrupted.
+        let last = self.locks.holders.last_of(node).and_then(|it| self.locks.files.get(&it));
+        let is_same_asker = last.and_then(|it| it.wait.as_deref()) == asker.as_ref();
+        let is_for_all =
+            |it: &Stop| !matches!(it, Stop::Refused(it) if it.errno == Errno::Deadlock);
+        if let Some(refusal) = self.take_refusal(node).filter(|it| is_same_asker || is_for_all(it))
+        {
             return Err(refusal);
         }
         let Some(shown) = self.shown_as(node) else {

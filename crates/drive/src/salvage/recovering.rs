@@ -111,8 +111,8 @@ impl Drive {
         for Remembered { way, deed, .. } in missing.changes {
             let what = match &deed {
                 Deed::Save { .. } => continue,
-                Deed::Lock { attributes } => {
-                    self.claim_again(now, way, attributes.clone());
+                Deed::Lock { file, content, attributes } => {
+                    self.claim_again(now, way, *file, (content.clone(), attributes.clone()));
                     continue;
                 }
                 Deed::Rename { from } => &format!("rename from {from}"),

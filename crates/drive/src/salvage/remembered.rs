@@ -77,7 +77,7 @@ pub(crate) enum Deed {
     Resolve,
     Reservation,
     Release,
-    Lock { attributes: Attributes },
+    Lock { file: FileId, content: ledger::Content, attributes: Attributes },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -110,3 +110,25 @@ fn w22_no_program_is_told_if_another_holds_the_lock_or_the_first_has_stopped_wai
     assert_eq!(deadlocked(2, |_, desk| Some(desk == 1)), None);
     assert_eq!(deadlocked(2, |round, desk| (round == 0 || desk == 1).then_some(true)), None);
 }
+
+#[test]
+fn z182_a_deadlock_is_not_told_to_the_next_program_when_its_own_has_been_interrupted() {
+    let (hub, [mut a, mut b, _], [anns, bobs, _]) = studio();
+    anns[0].ask(&mut a, true, &[]).unwrap();
+    bobs[1].ask(&mut b, true, &[]).unwrap();
+    for round in 0..2 {
+        hub.pass(Duration::from_millis(150));
+        assert_eq!(anns[1].ask(&mut a, true, &[&anns[0]]), Err(Errno::Locked));
+        hub.pass(Duration::from_millis(150));
+        if round == 0 {
+            assert_eq!(bobs[0].ask(&mut b, true, &[&bobs[1]]), Err(Errno::Locked));
+        }
+    }
+    let Program(wanted) = &bobs[0];
+    b.drive.name_asker(Some(1), &[(bobs[1].0.node, LockMode::Exclusive)]);
+    let asked =
+        b.drive.lock(b.now(), wanted.node, Locker::Draft(wanted.draft), LockMode::Exclusive);
+    assert!(matches!(asked, Err(Stop::Need(_))));
+    b.run();
+    assert_eq!(bobs[0].ask(&mut b, false, &[]), Err(Errno::Locked));
+}

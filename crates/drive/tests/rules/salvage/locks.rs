@@ -25,3 +25,18 @@ fn z148_a_lock_file_that_is_still_held_is_made_again_and_no_other() {
     sync(&mut a, &mut b);
     assert_eq!((b.stat("p/bin.lck").is_ok(), hub.conflicts().len()), (false, 0));
 }
+
+#[test]
+fn z180_z181_a_lock_comes_back_as_it_was() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.mkdir("p/folder.lock").unwrap();
+    a.symlink("p/link.lock", "ann@desk").unwrap();
+    a.write(&process(), "p/uv.lock", "a list");
+    sync(&mut a, &mut b);
+    let contents = || ["p/folder.lock", "p/link.lock", "p/uv.lock"].map(|it| hub.entry(it).content);
+    let before = contents();
+    lose(&hub, &backup, [&mut a, &mut b]);
+    settle(&mut a, &mut b);
+    assert_eq!(contents(), before);
+}
