@@ -21,6 +21,8 @@
 
 Z153's other half stays: `mv latest v001; mkdir latest` is not followed, and frames of the same names conflict. It looks just like an editor's backup, and following that would carry a colleague's edit to the backup's name, with no conflict. Two files that swap names are replaced, and not moved.
 
+**Z153's fix broke an import (Z183),** as the next tester found. The drive took `mv final old; mv recut final` for a save with a backup, so `final` had another id, and its later deletion was ignored. The ids are now read again after the moves. Two folders that swap names still make conflicts (Z184).
+
 **Cost.** After lost history, an import also brings back what people had deleted in the drive. A new file in a folder that the drive has already takes a lookup for each of SQLite's journals. What release 1 imported has no position until the next import.
 
 **Tests.** Those in `import::wholes` and `import::catching_up` with these ids. Each failed without its fix, but for `z153_an_edit_does_not_go_with_a_backup`, which guards the half that stays.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use rushes_ledger::Name;
+use rushes_workstation::control::Holding;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::Importer;
@@ -39,6 +40,7 @@ impl Importer {
             let folder = survey.found[to.parent().unwrap_or(to)].identity;
             self.memory().edit(&from).moving_to = Some((to.into(), folder));
             self.memory().save()?;
+            let held = self.holding(&from)?;
             let moved = self.rename(&from, to);
             let mut memory = self.memory();
             memory.edit(&from).moving_to = None;
@@ -52,13 +54,16 @@ impl Importer {
             let freed =
                 survey.found.range::<PathBuf, _>(&from..).take_while(|it| it.0.starts_with(&from));
             untried.extend(Vec::from_iter(freed).into_iter().rev());
-            sent.extend(was_there.then_some((from, to)));
+            sent.extend(was_there.then_some((from, to, held)));
         }
         self.memory().save()?;
         if !sent.is_empty() {
             self.wait_for_store()?;
         }
-        for (from, to) in sent.into_iter().rev() {
+        for (from, to, held) in sent.into_iter().rev() {
+            if let Some(held) = held {
+                self.recognise(to, &held)?;
+            }
             let is_refilled = displaced.contains_key(&from) && self.is_brought_at(to, to)?;
             if is_refilled || self.in_drive(&from).is_none() || self.is_respelt(&from, to) {
                 self.tally(|summary| summary.moved += 1);
@@ -73,6 +78,19 @@ impl Importer {
             }
         }
         self.memory().save()
+    }
+
+    /// The drive may take a move onto a name that was just emptied for a save, which gives it another id.
+    fn recognise(&self, path: &Path, moved: &Holding) -> Result<()> {
+        let is_it = |it: &Holding| moved.content.is_some() && it.content == moved.content;
+        let Some(now) = self.holding(path)?.filter(is_it) else { return Ok(()) };
+        if let Some(brought) = &mut self.memory().edit(path).brought {
+            if brought.is_held_by(moved) {
+                brought.version = now.version;
+            }
+            brought.file = Some(now.file);
+        }
+        Ok(())
     }
 
     /// What has made way for something else that was brought, as when shots are renumbered. A file that

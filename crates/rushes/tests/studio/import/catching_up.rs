@@ -241,6 +241,21 @@ fn z152_z153_renumbered_shots_take_their_edits_along_and_leave_their_names_free(
 }
 
 #[test]
+fn z183_a_file_that_has_moved_to_anothers_name_is_still_known() {
+    let (studio, a, b) =
+        imported("mkdir x y; echo 1 | tee {x,y}/recut.mov; echo 22 | tee {x,y}/final.mov");
+    let shift =
+        "for it in x y; do mv $it/final.mov $it/old.mov; mv $it/recut.mov $it/final.mov; done";
+    for step in [shift, "rm x/final.mov; echo 3 >> y/final.mov"] {
+        make(&studio.scratch(), step);
+        assert_eq!(problems(&studio, &catch_up(&studio, &a, &["--confirm-deletions"])), "");
+    }
+    b.sync();
+    let all = "x/old.mov:22 y/final.mov:1 y/final.mov:3 y/old.mov:22\n";
+    assert_eq!(b.shell("cd p; grep -r '' * | sort | xargs"), all);
+}
+
+#[test]
 fn z153_an_edit_does_not_go_with_a_backup() {
     let (studio, a, b) = imported("echo 1 > comp");
     b.shell("cat p/comp; echo 2 >> p/comp");
