@@ -15,7 +15,7 @@ None of those was built.
 **Fix, in release 2.** The record says when a command has closed a shell's file with nothing written since. After a crash those bytes become a conflict, as nobody can say whether they are whole.
 Test: `takeover::w118_*`.
 
-**What a shell writes itself,** as by `echo`, is kept as unfinished. It also becomes a conflict if the file is then closed with no write refused, since the script has heard nothing. A lock file never does.
+**What a shell writes itself,** as by `echo`, is kept as unfinished. It also becomes a conflict if the file is then closed with no write refused and no command's `close` failed, since the script has heard nothing. A lock file never does.
 Its first 4 KiB are spooled before each write is answered. A small write is otherwise held in memory for 10 ms, which is the whole of the window. Test: `unnoticed::w118_*`.
 
 **A wrong turn (Z161).** At first those bytes became a conflict at the takeover. A tester showed that one crash then froze every running script's log and lock file, so the job's retry failed at every desk. Spooling every write had also made a loop of 20,000 echoes four times as slow.

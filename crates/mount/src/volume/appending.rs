@@ -35,7 +35,7 @@ impl Volume {
         handle: FileHandle,
         offset: u64,
     ) -> Result<()> {
-        let handle = self.handle(handle)?;
+        let handle = self.handle_to_change(handle)?;
         let draft = &handle.writer()?.draft;
         let end = draft.bytes.len();
         if offset == end {

@@ -40,6 +40,7 @@ impl Volume {
         let handle = self.any_handle(number)?;
         handle.has_been_closed.store(true, Ordering::Relaxed);
         self.note_close(&handle);
+        self.note_failed_close(sender, &handle);
         self.read_meter(&handle).await;
         let (mut saved, killed) = match &handle.writer {
             Some(writer) => self.flush_writer(sender, &handle, writer).await,

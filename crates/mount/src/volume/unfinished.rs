@@ -15,7 +15,7 @@ use rushes_programs::spot_of;
 
 use super::{Handle, Locked, Volume, Writer};
 use crate::failure::Result;
-use crate::process::{Sender, program_of};
+use crate::process::{Closer, Sender, program_of};
 use crate::takeover::{Entry, Held, Writing};
 
 /// A small write is otherwise held in memory for longer than a shell takes to close its file. A loop of
@@ -82,6 +82,16 @@ impl Volume {
                 && program_of(thread).is_some_and(|it| self.callers.is_shell(&it))
         });
         last.insert((thread, is_shell)).1
+    }
+
+    /// A command that closes a lost handle hears of the crash, unless it does so only by exiting.
+    pub(super) fn note_failed_close(&self, Sender { thread, .. }: Sender, handle: &Handle) {
+        if handle.is_lost.load(Ordering::Relaxed)
+            && !Closer::inspect(thread, None).is_exiting
+            && program_of(thread).is_some_and(|it| !self.callers.is_shell(&it))
+        {
+            self.workstation.with_drive(|drive, _| drive.forget_shells_file(handle.node));
+        }
     }
 
     /// An unlock confirms what its process has written to the file, and a crash may have lost that. It

@@ -23,7 +23,7 @@ fn go_on(mut child: Child) -> std::process::Output {
 #[test]
 fn w118_z161_what_a_shell_has_written_is_a_conflict_only_if_its_script_takes_it_for_saved() {
     let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/own", "p/both", "p/half", "p/log", "p/job.lock"]);
+    share(&a, &b, ["p/own", "p/both", "p/half", "p/log", "p/job.lock", "p/all", "p/rows"]);
     let half =
         "import os; os.write(1, b'half'); os.write(2, b'\\n'); input(); os.write(1, b'rest')";
     // That `cd` prints a line, and closes nothing.
@@ -33,10 +33,15 @@ fn w118_z161_what_a_shell_has_written_is_a_conflict_only_if_its_script_takes_it_
         format!("{{ python3 -c \"{half}\"; }} > p/half"),
         "exec > p/log; echo begun; cd none; read; echo ended".into(),
         "exec 9> p/job.lock; echo $$ >&9; cd none; read".into(),
+        "exec >> p/all; echo begun; cd none; read; echo ended".into(),
+        "{ echo row; cd none; read; sleep 0; } > p/rows".into(),
     ];
     let shells = shells.map(|it: String| paused(&a, "bash", &it));
     crash(&studio, &a);
-    assert_eq!(shells.map(|it| go_on(it).status.success()), [true, true, false, false, true]);
+    assert_eq!(
+        shells.map(|it| go_on(it).status.success()),
+        [true, true, false, false, true, false, false]
+    );
     for (file, side) in [("p/own", "side:new\n"), ("p/both", "side:ab\n")] {
         wait_until("it is a conflict", || story(&a, file).last().unwrap() == side);
     }
