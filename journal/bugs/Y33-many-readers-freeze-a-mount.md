@@ -28,3 +28,18 @@ scripts, the longest read fell from up to 62 s to 0.1 s.
 
 **Cost.** A reader with its own row stays behind if its own side of a conflict is chosen, so it may conflict once more.
 A colleague's rename or folder swap still takes time in proportion to that name's readers.
+
+## At ten times the size
+
+These are single runs of an optimised build on an overloaded machine, in processor seconds of the readers' mount.
+
+| Readers | Their reads | A colleague's saves | A colleague's renames | Most memory | Longest read meanwhile |
+|---|---|---|---|---|---|
+| 20,000 that have ended, of one file | 33.7 | 0.2 for 60 | 0.1 | 84 MiB | 0.01 s |
+| 200,000 | 341 | 0.2 | 0.1 | 95 MiB | 0.06 s |
+| 100 that are running, of 1,000 files | 50.1 | 1.6 for 1,000 | 1.6 for 1,000 | 271 MiB | 0.82 s |
+
+With 1,000 running readers, the reads had not ended after 23 minutes, so that is not measured.
+
+**Left.** A rename copies about 100 records in 1.6 ms, under the drive's lock. Leaving them at the old name, with a pointer from the new, would put a
+second lookup into every use of a base. That was not tried. An unlink or a rename also looks at each lock's holders, and a renewal at each lock.

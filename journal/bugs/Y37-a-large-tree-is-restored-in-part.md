@@ -14,3 +14,6 @@ only once no command has given it for a day.
 
 **Cost.** After so large a deletion, a restore can also bring back what that workstation deleted there meanwhile. Paths take
 memory in proportion to a day's listings.
+
+**Measured.** In one run of an optimised build, deleting 9,000 folders cost the mount 24.5 processor seconds and the hub 15.4. Restoring them cost 1.9 and 4.0,
+and the hub's memory rose from 250 to 434 MiB. A run with 90,000 had yet to make its tree after 15 minutes on an overloaded machine, so growth is not measured.

@@ -104,6 +104,31 @@ fn o31_a_program_killed_between_the_steps_of_a_save_leaves_the_last_save() {
 }
 
 #[test]
+fn y36_so_do_a_hundred_that_are_killed_together() {
+    let (_studio, a, b) = Studio::pair();
+    let names = Vec::from_iter((0..100).map(|it| format!("p/shot{it}x.nk")));
+    share(&a, &b, &names);
+    // Each says whether it is dying well within the wait for its next step.
+    let script = "import os, sys, time
+(ready, sign), (go, opener) = os.pipe(), os.pipe()
+for name in sys.argv[1:]:
+    if os.fork() == 0:
+        open(name).read(), os.write(sign, b'.'), os.read(go, 1)
+        began = time.monotonic()
+        os.rename(name, name + '~'), time.sleep(0.5)
+        if time.monotonic() < began + 1: os.write(1, name.encode() + b' ')
+        os.kill(os.getpid(), 9)
+for _ in sys.argv[1:]: os.read(ready, 1)
+os.write(opener, bytes(100))
+for _ in sys.argv[1:]: os.wait()";
+    let killed = a.shell(&format!("python3 -c \"{script}\" {}", names.join(" ")));
+    let are_there = |desk: &Workstation| killed.split_whitespace().all(|it| desk.path(it).exists());
+    wait_until("no file is missing", || are_there(&a));
+    converge(&a, &b);
+    assert!(are_there(&b));
+}
+
+#[test]
 fn o31_a_mount_that_is_slow_to_see_the_kill_still_leaves_the_last_save() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/shot.blend"]);

@@ -204,6 +204,15 @@ fn limit_w18_the_mount_cannot_tell_a_folder_that_is_locked_from_one_that_is_open
 }
 
 #[test]
+fn w18_whoever_keeps_a_folder_locked_is_told_that_this_binds_no_colleague() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let folder = File::open(a.path("p")).unwrap();
+    folder.lock().unwrap();
+    wait_until("she is told", || a.status()["notices"].to_string().contains("keeps out no other"));
+}
+
+#[test]
 fn l9_of_two_connections_that_try_to_write_in_step_one_gets_its_turn() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/db"]);

@@ -133,3 +133,17 @@ fn r8_a_save_that_only_its_office_holds_survives_a_power_cut_there_without_its_a
     survivor.sync();
     play(&survivor, render);
 }
+
+#[test]
+fn z5_a_release_survives_a_power_cut() {
+    let studio = with_own_disks(&Studio::spec(&[("soho", 1)]), &["soho-1"]);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "v1");
+    a.sync();
+    a.rushes(&["reserve", "p", "--for", "1h"]);
+    a.rushes(&["release", "p"]);
+    cut_power(&studio, &[&a.name]);
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&[&a.name]).unwrap();
+    assert_eq!(a.status()["reservations"], serde_json::json!([]));
+}

@@ -197,6 +197,20 @@ fn t93_a_snapshot_that_is_partly_withheld_is_not_restored() {
     assert_eq!(names_in(vendor.path("film/whole")), ["memo"]);
 }
 
+#[test]
+fn z50_restoring_a_folder_frees_no_lock_file() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut.prproj"]);
+    a.rushes(&["snapshot", "p", "--name", "before"]);
+    b.write("p/cut.prlock", "bob");
+    b.write("p/newer", "bob");
+    converge(&b, &a);
+    let told = a.rushes_fails(&["restore", "p", "--snapshot", "before"]);
+    assert!(told.contains("cut.prlock"), "{told}");
+    converge(&a, &b);
+    assert_eq!(names_in(b.path("p")), ["cut.prlock", "cut.prproj"]);
+}
+
 fn viewer_of_film(it: &Years) -> &Workstation {
     it.a.sync();
     it.studio.administer(&["admin", "grant", &it.b.user, "film", "viewer"]).unwrap();
