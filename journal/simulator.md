@@ -720,3 +720,30 @@ recovered file. A reviewer saw that this was weaker than the seed needed, and 8f
 
 **The checkers' changes.** Five planted bugs failed the same numbers of the first 50 seeds at 970b66c2 and with the changes for 630 and 1000051074: 19, 6, 48, 23 and 27.
 Recovering saves in reverse order failed all three seeds that it was tried on, with the first change for 1000250385.
+
+## Release 2
+
+Fresh seeds ran in rounds of 5,000: 2,250 of `calls`, 1,000 of `twins`, 750 of `crowded`, 600 of `editing`, 325 of `recording`, 50 of `collecting` and 25 of `office`. Every scenario began a round at the same seed, in steps of 10,000.
+
+| Build | Rounds from | Seeds | Failed |
+|---|---|---|---|
+| Within minutes of 49c80f18 | 2,000,000,000 | 200,000 | 87 |
+| c0e7813f, with the first fixes below | 2,100,000,000 | 80,000 | 10 |
+
+So 200,000 seeds have not passed on one commit, and the last fixes had only the seeds below and a few hundred more. No failure lost a save's content. The simulator does not compare contents, so it says nothing of those rules.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 58 of `twins` | Four ways to take a colleague's equal file ([Y14](bugs/Y14-a-duplicate-was-nobodys-work.md)) | Fixed |
+| 16 of `editing` and `crowded` | Reading back made a publisher of an editor with numbered backups ([Y19](bugs/Y19-software-upgraded-in-turns-ran-old-code.md)). Seven were traced | Fixed |
+| `calls` 2000080062 and 2100121968 | It also did of a program that had only appended. The second was not traced to its end | Both pass |
+| 6 of `crowded`, and its seed 1042 | Two who made the same rename became twins, and then conflicted needlessly | Fixed |
+| `editing` 2000340585, `crowded` 2100000352 and 2100130275 | Needless conflicts, not traced | The first passes now, and the second does not |
+| `calls` 2000180147, 2000252204 and 2100001494 | A program loaded `f.tmp`, renamed another file over it and refilled that one's name, as a save with a backup does. Its deletion of a colleague's later `f.tmp` was then only told | **Left** (`traced::known_bug_o180_*`). Filters that take turns through one backup's name need that rule |
+| `crowded` 2000030230, 2000340104, 2100090469 and 2100150205 | A user who had never loaded a frame replaced it unread, the hub lost that, and they did so again | **Left.** It is a save by someone who never had the file, but the checker goes by their lost one |
+| `crowded` 2100050062 and 2100130348 | A workstation replaced its own version after the hub had lost a later one | **Left**, and not traced further |
+| `crowded` 2100010317 | A publisher whose user had read back its own save | **Left.** The rule allows it, and only the checker of `calls` knows so |
+| `calls` 2000200082 | The checker's blind spot of 1000111606 | **Left** |
+| `crowded` 2000090316 | An empty file was missing in the middle of a save, as on release 1 | **Left** |
+
+No excuse was added. The publisher's lost every ending of a name but a number.

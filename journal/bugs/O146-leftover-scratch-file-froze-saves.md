@@ -10,6 +10,6 @@
 
 **Test.** `needless::o146_*`.
 
-**It came back** when content began to decide: Ann's next scratch file repeated her last, which passed for an outdated save. An unread save at a temporary name is now only told of (`users::o146_*`).
+**It came back** when content began to decide: Ann's next scratch file repeated her last, which passed for an outdated save. A save over a version that nobody here has read, at a temporary name, is now only told of (`users::o146_*`).
 
 **Left.** Two saves that really race for the scratch name still conflict there.

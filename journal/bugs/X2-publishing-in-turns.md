@@ -41,3 +41,5 @@ Asking for a common parent does not help, as a person's shell is one.
 **Test.** `publishing::x2_a_copy_that_makes_a_backup_*`. The way through `.bak` in `x2_each_turn_commits_*` asserted the old outcome, and now goes through `.1`.
 
 **Cost.** People who publish one file in turns, unread, by way of `f.bak` get conflicts. So do those who add any other ending but a number or a date, since `cp -b -S .sav` does just that.
+
+**rsync's `--backup-dir`** moves the file to another folder under its own name (Z167, found by a tester). A copier is now no publisher (`publishing::z167_*`). `cp -b -S -20270110` still is one, since it makes just the calls of a rotation by date.

@@ -23,13 +23,14 @@ The new scenario showed at once that this was not enough: a marked deletion was 
 
 **Found on the way.** With no rule for read-only twins, the ledger's random test took another course. A save that had missed a version in another project became a side of a file that was in the trash. It now gets a file of its own.
 
-**Three more, from fresh seeds.** About one seed of `twins` in 400 failed, first 1185.
+**Four more, from fresh seeds.** About one seed of `twins` in 700 failed, first 1185.
 
 | Seed | Cause | Fix |
 |---|---|---|
 | 1185 | The verdict came when the refill was closed but not yet queued, so it seemed to have seen the other twin | Such a save counts too |
 | 2000000981 | A crash forgot that the verdict had come late | It is on the disk, with the name's bases |
 | 2000000063 | A colleague had deleted the twin that its author then renamed, so the rename took a third person's | It makes a copy, whenever the current version came as a duplicate |
+| 2100090251 | The second author had saved the same bytes again, which ended the twins | Equal versions since the duplicate count too |
 
 **The same rename.** Two people who both renamed `y` to `x` became twins, so the next save of either conflicted, which it had not in release 1 (`crowded` 1042). If the source has already left its name, the second rename is only noted in history, as before (`y14_two_who_*`).
 

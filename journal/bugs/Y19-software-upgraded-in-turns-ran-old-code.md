@@ -14,6 +14,7 @@
 
 **Too wide at first.** In 7 of the first 20,000 fresh seeds of `editing` and `crowded`, an editor had loaded its own save, and another then saved in Blender's style over a colleague's version. `scene1` is a number, so it passed for a publisher.
 Reading back no longer counts where a file goes to such a name (`y19_an_editor_*`). The checker was not changed for that.
+Nor does it count for a process that had missed a version, and so may only have added to that (`calls` 2000080062).
 
 **Left.** If another program of hers has read the old module, as an import without bytecode does, her next upgrade still conflicts. So does one with `--target`, which deletes and then copies (Z125).
 Both make the calls of an outdated copy by someone who has had the file, so letting them through would replace work.
