@@ -55,3 +55,10 @@ Then 500 stories passed with restarts, and CI runs the first 100. With a crash 4
 ## Costs
 
 A lock or an unlock writes up to three more entries to memory, and a new inode one. Neither was measured.
+
+A player's longest pause, by `scripts/checks/takeover.py`, on 32 shared cores. Each row is one run.
+
+| Build | Load | Faults | Longest pause |
+|---|---|---|---|
+| `83c2dd81`, optimised, with `--seconds 15 --seed 2 --crash-share 0` | About 60 | 24 restarts | 0.20 s, and no call failed |
+| `e6069e18`, unoptimised, with the defaults | About 200 | 14 restarts and 3 crashes | 2.06 s at a restart, and 1.92 s at a crash |

@@ -11,3 +11,4 @@ An independent test of release 1 found it. A watch on a file heard nothing after
 **Cost.** Two entries in the record for each watched change. A watcher may hear a change twice after a takeover.
 
 **Left.** Only the last 65,536 are kept, and none for a watch that the mount has yet to find.
+The script that found it passed twice. In a third run, with an unoptimised build at a load of over 300 on 32 cores, one of four watchers still lacked 181 of 210 files after 20 seconds. Whether those were late or lost was not found out.

@@ -20,7 +20,8 @@ Its first 4 KiB are spooled before each write is answered. A small write is othe
 
 **A wrong turn (Z161).** At first those bytes became a conflict at the takeover. A tester showed that one crash then froze every running script's log and lock file, so the job's retry failed at every desk. Spooling every write had also made a loop of 20,000 echoes four times as slow.
 
-**Left.** A second takeover before that close leaves the bytes as unfinished. A shell's `>>` can be too new for the disk to know of, and then there is only a notice.
+**Left.** What a command has left still becomes a conflict at the takeover, even if a later command then fails. `scripts/checks/takeover.py` fails on that whenever it crashes a mount. Putting that conflict off too should mend it, and has not been tried.
+A second takeover before that close leaves the bytes as unfinished. A shell's `>>` can be too new for the disk to know of, and then there is only a notice.
 
 ## A handle that had not written
 
