@@ -37,7 +37,10 @@ impl Drive {
             || source.version().is_some_and(|it| self.judge().is_half(it));
         let replaces = || match occupant {
             Some(it) => it.has_content() && !it.is_local,
-            None => self.joinable(now, to).is_some(),
+            // Logs are rotated by moving each to a name of its own.
+            None => self.joinable(now, to).is_some_and(|step| {
+                self.queue.ops[&step].filling().is_none_or(|(kept, ..)| is_backup_place(kept, to))
+            }),
         };
         if !is_half || is_backup_place(to, &source.place) || !replaces() {
             return Ok(());

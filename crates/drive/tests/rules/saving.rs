@@ -598,3 +598,17 @@ fn z25_half_of_a_killed_programs_new_file_is_renamed_over_no_other() {
         a.rename(&mv, "p/kept", "p/f").unwrap();
     }
 }
+
+#[test]
+fn z203_but_it_may_take_a_name_whose_file_has_moved_on() {
+    let ((_hub, mut a, mut b), job) = (pair(), process());
+    a.write(&process(), "p/job.1.log", "first");
+    let opened = a.open_empty(&job, "p/job.log").unwrap();
+    a.put(&opened, "second");
+    a.kill(&job, &opened);
+    a.sync();
+    a.rename(&process(), "p/job.1.log", "p/job.2.log").unwrap();
+    a.rename(&process(), "p/job.log", "p/job.1.log").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(["p/job.1.log", "p/job.2.log"].map(|it| b.peek(it)), ["second", "first"]);
+}
