@@ -1,12 +1,17 @@
-# Z25: a killed program's half of a new file replaces a whole one when a script renames it (rank 2)
+# Z25: half of a killed program's new file replaced a whole one
 
-**Found by** an independent tester, on release 1. **It is open, and no fix has been tried.**
+**Found by** a tester.
 
-A script runs `tool cut.otio.tmp; mv cut.otio.tmp cut.otio`, and the tool is killed halfway. `mv` exits 0, and colleagues read the half as `cut.otio`.
-The author's only notice says that `cut.otio` "was left unfinished; what was written is version 2 in `rushes history`", as if the file had stayed at its last save. The whole version stays in history.
+**Showed.** A script ran `tool cut.tmp; mv cut.tmp cut`. The tool was killed, `mv` exited 0, and colleagues read the half.
 
-- **Promise:** semantics.md Saving: "Half of a new file never replaces other content". **A local disk does the same**, and the sentence may mean only a name that was just emptied. The same rename is refused with EIO after a crash of the mount.
-- **Trigger:** a killed program, in a script that does not check its status. Also by hand with `mv -b`, `rm` and then `mv`, and a rename from another desk.
-- **Cause:** `require_finished` (`mount/src/volume/inheriting.rs:300`) knows only files that a crash of the mount left unfinished. `note_cut_short` (`drive/src/calls/cut_short.rs`) tells, and marks nothing.
-- **Fix:** mark a killed writer's new file in the same way, until it is rewritten.
-- **Shown:** 2 of 2 runs. `--control` lets the tool finish.
+**Cause.** Only a crash of the mount marked a file as unfinished, by its node and in the mount's memory.
+
+**Fix.** The drive marks the version on its disk, so the mark follows any rename and ends with the next save. Such a file gives EACCES if it is renamed over content, or onto a name whose file has just been deleted or made a backup. It may still become its own backup, which editors need.
+
+At first any name that had just been emptied counted, so a stopped job's log could not be rotated (Z203, found by a tester).
+
+**Tests.** `saving::z25_*` and `z203_*` in `drive`.
+
+**Cost.** A script that stops a recorder by a fatal signal, and then renames its file over another, must copy it instead. Each rename reads one more row.
+
+**Left.** Another workstation can still rename it, and a copy of it is not marked.
