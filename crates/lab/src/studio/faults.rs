@@ -79,6 +79,9 @@ impl Lab {
             let fatal = worker.and_then(|()| process.wait(EXIT_PATIENCE)).with_context(|| {
                 format!("{} has not ended: see {}, or kill it", node.name, node.log.display())
             })?;
+            if signals.contains(&Signal::KILL) {
+                node.mount.iter().for_each(|it| mounts::await_end_of_connection(it));
+            }
             let unsent = fatal.filter(|&fatal| signals.iter().all(|sent| sent.as_raw() != fatal));
             unsent.map_or(Ok(()), |signal| node.note_unsent_signal(signal))
         });
