@@ -164,6 +164,7 @@ impl<T: TablesMut> Step<'_, T> {
         id: FileId,
         place: &Place,
         attributes: &Attributes,
+        sent: &Submission,
     ) -> Result<Verdict, Stop> {
         if id == FileId::ROOT || !attributes.is_within_limits() {
             return Err(invalid("the folder's id or attributes are not allowed").into());
@@ -202,7 +203,10 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_unreserved_name(op.caller, &site.ancestors, id, &place.name)
             .map_err(Hold::Reserved)?;
 
+        // A program's new project has no members yet, unlike one that the hub has lost.
+        let is_new_project = site.ancestors.is_empty() && !may_only_merge && sent.meant.is_some();
         if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder())
+            && !(is_new_project && self.would_expose(id, twin.entry.id))
             && (may_only_merge || !self.succeeds_unmoved(op, &twin.entry, id))
         {
             self.alias(id, twin.entry.id);

@@ -6,7 +6,6 @@
 use super::conflicts::shown_again;
 use super::{Op, Step};
 use crate::rows::{Rows, RowsMut};
-use crate::tenure::is_purged;
 use crate::tree::{Stored, Tree};
 use crate::{Attributes, Entry, FileId, Rules, Submission, TablesMut, User, Version, keys};
 
@@ -76,7 +75,6 @@ impl<T: TablesMut> Step<'_, T> {
         !known.has_project(to)
             && known.projects().iter().any(|&from| {
                 (known.project.is_some() || is_project(from))
-                    && !is_purged(self.tables, from)
                     && self.new_readers(from, to).iter().any(|it| it.name != op.caller.user.name)
             })
             && self.may_write_in(op, folder)

@@ -472,6 +472,9 @@ impl<T: TablesMut> Step<'_, T> {
         if folder == FileId::ROOT || self.takes_work(op, folder, known) {
             return Ok(folder);
         }
+        if self.rules >= crate::Rules::Ninth && self.purged_among(known).is_some() {
+            return Err(Hold::Purged.into());
+        }
         let former = self.former(op, folder, known)?;
         self.make_way(op, folder, former, true)
     }

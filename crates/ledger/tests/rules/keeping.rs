@@ -21,7 +21,7 @@ const A_WEEK: Retention = Retention { versions: WEEK, daily: WEEK, trash: WEEK }
 const STORE: MachineId = MachineId(50);
 
 impl Studio {
-    fn keep(&mut self, who: MachineId, keeping: Keeping) -> Reply {
+    pub fn keep(&mut self, who: MachineId, keeping: Keeping) -> Reply {
         self.manage(who, Action::Keep(keeping))
     }
 
@@ -82,7 +82,7 @@ impl Studio {
     }
 }
 
-fn with_store() -> (Studio, Entry) {
+pub fn with_store() -> (Studio, Entry) {
     let (mut studio, file) = with_file();
     let invitation = Invitation { role: Role::Store, office: None, ..invitation(9) };
     studio.manage(HUB, Action::Invite(invitation.clone()));
@@ -372,7 +372,7 @@ impl Studio {
         Some(page.items.into_iter().map(|it| it.body).collect())
     }
 
-    fn run_round(&mut self) {
+    pub fn run_round(&mut self) {
         self.expire();
         let Ok(Answer::Collection(Some(all), _)) = self.ask(HUB, Query::Collection) else {
             panic!()

@@ -1,7 +1,10 @@
-//! Files that were moved out of a project before it was purged. A late save still follows them.
+//! Files that were moved out of a project before it was purged. A late save still follows them, unless
+//! it would get a new reader.
 
+use crate::apply::gate::Known;
 use crate::apply::{Op, Step};
 use crate::rows::{Rows, RowsMut, decode};
+use crate::tenure::is_purged;
 use crate::tree::{Departed, Tree};
 use crate::{FileId, Purpose, Put, Rules, SaveKind, TablesMut, keys};
 
@@ -16,11 +19,16 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    pub(in crate::apply) fn purged_among(&self, known: Known) -> Option<FileId> {
+        known.projects().iter().copied().find(|it| is_purged(self.tables, *it))
+    }
+
     /// `put` at its file's present name, if nothing can land at its own any more.
     pub(in crate::apply) fn as_following_out_of_purged(
         &mut self,
         op: &Op,
         put: &Put,
+        known: Known,
     ) -> Option<Put> {
         let follows = self.rules >= Rules::Eighth
             && put.kind == SaveKind::Ordinary
@@ -32,7 +40,10 @@ impl<T: TablesMut> Step<'_, T> {
         let row = self.tables.row(&key).or_else(|| self.tables.row(&keys::rescued(&key)))?;
         let last = self.last_by(row, &put.at.name)?;
         let is_open = last.file.is_live() && !self.is_out_of_reach(op, &last);
-        (is_open && !last.is_emptied_by(op))
-            .then(|| Put { at: last.file.entry.place(), ..put.clone() })
+        let (from, to) = (self.purged_among(known), self.project(&last.file.entry));
+        (is_open
+            && !last.is_emptied_by(op)
+            && !self.would_expose(from.unwrap_or(put.at.folder), to))
+        .then(|| Put { at: last.file.entry.place(), ..put.clone() })
     }
 }

@@ -158,3 +158,37 @@ fn a_rename_that_meets_another_file_brings_no_attribute_from_where_its_own_has_g
     let Ok(Answer::History(page)) = studio.ask(GUEST, question) else { panic!() };
     assert!(page.items.iter().all(|it| it.attributes.xattrs.is_empty()));
 }
+
+#[test]
+fn z201_a_project_that_was_made_offline_merges_only_with_one_that_has_no_members() {
+    for has_guest in [false, true] {
+        let (mut studio, ..) = studio();
+        let (id, making) = studio.making(FileId::ROOT, "pitch");
+        let making = queued(&mut studio, making);
+        let other = studio.folder(B, FileId::ROOT, "pitch").id;
+        has_guest.then(|| grant(&mut studio, other, Some(Access::Viewer)));
+        let file = if has_guest { id } else { other };
+        assert_eq!(studio.resend(A, &making), Ok(Verdict::Committed { file }));
+        assert_eq!(studio.notices(A).contains(&NoticeKind::SpareName), has_guest);
+    }
+}
+
+#[test]
+fn z200_work_for_a_purged_project_follows_no_file_or_folder_to_new_readers() {
+    let (mut studio, _) = crate::keeping::with_store();
+    let (film, closed) = (studio.project, studio.folder(A, FileId::ROOT, "closed"));
+    studio.manage(HUB, Action::Invite(invitation(1)));
+    studio.join(invitation(1).id, GUEST, "guest");
+    grant(&mut studio, film, Some(Access::Viewer));
+    let (cut, brief) =
+        (studio.folder(A, closed.id, "cut"), studio.create(A, closed.id, "brief", 1));
+    let saves = [save_of(&brief, SECRET), studio.creation(cut.id, "new", SECRET)];
+    let saves = saves.map(|it| queued(&mut studio, it));
+    studio.commit(A, rename_of(&brief, film, "brief"));
+    studio.commit(A, rename_of(&cut, film, "cut"));
+    studio.commit(A, delete_of(&closed));
+    studio.keep(HUB, Keeping::Purge { project: closed.id, is_now: true });
+    studio.run_round();
+    assert_eq!(saves.map(|it| studio.resend(B, &it)), [Err(Hold::Purged), Err(Hold::Purged)]);
+    assert_private(&studio);
+}
