@@ -1,8 +1,8 @@
 # Z200 to Z207: leaks that were left once changes named their projects
 
-**Found by** a second tester, on the real system. [Known issues](../../docs/known-issues.md) says which are open.
+**Found by** a second tester, on the real system. [Known issues](../../docs/known-issues.md) lists those that are open. Z200, Z201 and Z206 are fixed as below, each with a test in `leaks::crossing`. Those tests were not run without the fixes.
 
-| Id | How it showed | Cause | Fix to make |
+| Id | How it showed | Cause | Fix |
 |---|---|---|---|
 | Z200 | A purged project's queued saves followed a moved file or folder to a client | The gate passes over a purged project, and `as_following_out_of_purged` does not ask it | Hold them, as other work for that project is |
 | Z201 | A project that was made offline merged with a client's | `make_folder` does not ask the gate at the top | Give it a spare name |

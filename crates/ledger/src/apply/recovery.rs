@@ -92,7 +92,13 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.put_row(keys::RECOVERY, &Recovery { is_announced: true, ..recovery });
             for User { name, .. } in self.tables.all(keys::USERS) {
                 let about = (FileId::ROOT, DrivePath::default());
-                self.add_notice(&caller.author, &name, about, NoticeKind::HistoryLost, None);
+                self.add_notice(
+                    &caller.author,
+                    &name,
+                    (about.0, about.1, None),
+                    NoticeKind::HistoryLost,
+                    None,
+                );
             }
         }
         Verdict::Done

@@ -345,7 +345,8 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(path) = sent.source_path.clone() {
             let (by, part) = (&op.caller.author, part_of_work(op, sent, &kind));
             let part = (kind == NoticeKind::NotDeleted).then_some(part);
-            self.add_notice(by, &by.user, (FileId::ROOT, path), kind, part);
+            let project = sent.meant.as_ref().map(|it| it.from).filter(|it| *it != FileId::ROOT);
+            self.add_notice(by, &by.user, (FileId::ROOT, path, project), kind, part);
         }
     }
 

@@ -202,7 +202,7 @@ pub struct Notice {
     pub kind: NoticeKind,
     #[serde(default)]
     pub part: Option<crate::PartOfWork>,
-    /// The one that `path` was in, from the ninth edition on. Not for a path that the user sent.
+    /// The one that `path` was in, from the ninth edition on.
     #[serde(default)]
     pub project: Option<FileId>,
 }

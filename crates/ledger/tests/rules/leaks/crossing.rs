@@ -192,3 +192,28 @@ fn z200_work_for_a_purged_project_follows_no_file_or_folder_to_new_readers() {
     assert_eq!(saves.map(|it| studio.resend(B, &it)), [Err(Hold::Purged), Err(Hold::Purged)]);
     assert_private(&studio);
 }
+
+#[test]
+fn z206_nor_does_one_about_a_path_that_they_sent() {
+    let (mut studio, closed, cut) = studio();
+    grant(&mut studio, closed, Some(Access::Editor));
+    let (file, other) = (studio.create(A, cut.id, "a", 1), studio.folder(A, FileId::ROOT, "other"));
+    let sent = queued(&mut studio, rename_of(&file, cut.id, "b"));
+    studio.commit(B, rename_of(&cut, other.id, "cut"));
+    studio.resend(GUEST, &sent).unwrap();
+    assert_eq!(studio.notices(GUEST).len(), 1);
+    grant(&mut studio, closed, None);
+    assert_eq!(studio.notices(GUEST), []);
+}
+
+#[test]
+#[should_panic(expected = "a deleted file is shared")]
+fn known_bug_z207_a_save_of_a_file_that_was_deleted_stays_in_the_project_of_that() {
+    let (mut studio, _, cut) = studio();
+    let (film, fees) = (studio.project, studio.create(A, cut.id, "fees", 1));
+    studio.commit(A, delete_of(&fees));
+    studio.commit(A, rename_of(&cut, film, "cut"));
+    let save = queued(&mut studio, save_of(&fees, SECRET));
+    _ = studio.resend(B, &save);
+    assert!(!in_guests_reach(&studio).1.contains(&SECRET), "a deleted file is shared");
+}
