@@ -311,3 +311,7 @@ The first form of `h145_*` was never committed, so could not be compared. A long
 `d74_a_pinned_file_that_was_renamed_too_*` and the stranger's half of `e51_*` became tests of known bugs when their fixes were undone. The audit's own test of the 30 s excuse now expects none. These had no second reader.
 
 The test of E4 with a single moved file was first turned round to expect that the save follows the move. It failed: the save is held, as any late save in a purged project is. It now expects that, and every byte.
+
+## Blocks that vanish unnoticed
+
+A store now notices that its latest blocks have gone (E12), so `sync --archived` rightly failed in `readiness::d75_automatic_warming_*`. The helper `lose_every_block` now also removes the store's note of them, so the loss goes unnoticed as it did before. Both tests that use it keep their steps and assertions. This had no second reader.

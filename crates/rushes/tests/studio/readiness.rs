@@ -106,10 +106,13 @@ fn d75_automatic_warming_goes_on_past_files_that_cannot_be_had() {
     wait_until("both are here", || desk.status()["cache_bytes"].as_u64().unwrap() >= 7 * MIB);
 }
 
+/// Unnoticed, so the files still count as archived: the store forgets its latest blocks too.
 fn lose_every_block(studio: &Studio) {
-    let bucket = studio.node("store-1").unwrap().bucket();
-    succeed(Command::new("find").arg(bucket).args("-type f -path */blocks/* -delete".split(' ')));
-    studio.crash_and_restart("store-1");
+    let store = studio.node("store-1").unwrap();
+    studio.kill(&["store-1"]).unwrap();
+    let lost = "-type f ( -path */blocks/* -o -name bucket-stamp.blocks ) -delete";
+    succeed(Command::new("find").arg(store.bucket()).arg(&store.data).args(lost.split(' ')));
+    studio.start(&["store-1"]).unwrap();
 }
 
 #[test]
