@@ -10,14 +10,9 @@
 
 **Cost.** A newer `yarn.lock` stays too, until it is deleted by hand. An old lock file still comes back, with no holder.
 
-## Trashed, and told
+## Trashing it and telling was tried, and undone
 
-That fix weakened the promise that a restore trashes all else, and failed every restore of a folder with a newer `yarn.lock`.
+That fix narrows the promise that a restore trashes all else, and fails every restore of a folder with a newer `yarn.lock`. A name cannot both go and keep others out, and nothing says whether a lock file is still held.
 
-A name cannot both go and keep others out, and nothing says whether a lock file is still held. Anyone may already delete one, so a restore does too, and what was wrong was the silence.
-
-**Fix.** A restore's request says that it removes a lock's name, and the hub tells whoever made it, even if it is empty, a folder, or has been read (`tell_holder`).
-
-**Test.** `truthful::restoring::z50_*`.
-
-**Left.** Once it has gone, a third person can take the lock while its first holder has yet to read the notice.
+For a while a restore therefore trashed locks again, and the hub told whoever had made each (`a6828bac`). But a third person could then take the lock before its holder had read the notice, and a notice is no fix for two holders.
+A restore that fails and names the lock loses nothing, and one that exits 0 has still trashed all else. So the first fix stands.

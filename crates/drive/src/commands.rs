@@ -386,12 +386,6 @@ impl Drive {
         let proof = self.judge_mut().prove_request(now, op, file, by);
         self.queue.rewrite(turn, |op| op.proof = proof);
     }
-
-    /// The request `op` removes a lock's name, and whoever made that must be told.
-    pub fn note_broken_lock(&mut self, op: OpId) {
-        let Some(turn) = self.queue.turn_of(op) else { return };
-        self.queue.rewrite(turn, |op| op.proof.breaks_lock = true);
-    }
 }
 
 fn wall_time(wall_ns: i64) -> Time {

@@ -260,9 +260,7 @@ impl<T: TablesMut> Step<'_, T> {
         if self.spares(op, sent, &stored, None) {
             return Ok(Verdict::Done);
         }
-        let verdict = self.trash_folder(op, &stored, Some(since))?;
-        self.tell_holder(op, sent, &stored, &verdict);
-        Ok(verdict)
+        self.trash_folder(op, &stored, Some(since))
     }
 
     /// Each once, in the order of their files.

@@ -91,9 +91,6 @@ pub struct Proof {
     /// It is an edit that may not follow a rename, only because its name looks like a temporary one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_edit_at_temporary_name: bool,
-    /// A restore of its folder removes a lock's name, which someone may hold.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub breaks_lock: bool,
     /// Its base is a save of this workstation's that followed a colleague's, and another process made it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub over_own_save: Option<Holding>,

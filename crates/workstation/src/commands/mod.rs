@@ -206,11 +206,6 @@ impl Context<'_> {
 
     /// Has the hub decide `change`, after this machine's earlier changes to the same files.
     async fn request(&self, change: Change) -> anyhow::Result<Verdict> {
-        self.request_breaking(change, false).await
-    }
-
-    /// If it `breaks_lock`, the hub tells whoever made that.
-    async fn request_breaking(&self, change: Change, breaks_lock: bool) -> anyhow::Result<Verdict> {
         let local = &self.parts.local;
         // Only the mount's user may ask, or root on their behalf.
         let asker = Caller { uid: rustix::process::geteuid().as_raw(), ..Caller::default() };
@@ -218,9 +213,6 @@ impl Context<'_> {
             let (sender, answer) = oneshot::channel();
             let request = drive.request(now, change.clone())?;
             drive.sign_request(now, request, &asker);
-            if breaks_lock {
-                drive.note_broken_lock(request);
-            }
             local.requests.lock().insert(request, sender);
             Ok::<_, Stop>(answer)
         });

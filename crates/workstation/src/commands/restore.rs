@@ -67,7 +67,7 @@ async fn purge_of(context: &Context<'_>, project: FileId) -> Result<Option<Purge
 }
 
 async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<Vec<Restored>> {
-    let steps = match point {
+    let mut steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
         RestorePoint::Snapshot(name) => {
@@ -78,6 +78,12 @@ async fn put_back(context: &Context<'_>, point: RestorePoint) -> anyhow::Result<
     };
     context.report(format!("restoring {} files", steps.len()));
     let mut decided = Vec::new();
+    steps.retain(|RestoreStep { path, change }| {
+        let spared = spare_locks(context, path, change).err();
+        spared
+            .map(|why| decided.push(Err(why.context(format!("{path} was not removed")))))
+            .is_none()
+    });
     // Names are freed before they are filled again.
     let (clears, restores): (Vec<_>, _) =
         steps.into_iter().partition(|step| matches!(step.change, Change::Clear(_)));
@@ -138,19 +144,24 @@ async fn request_markers_last(context: &Context<'_>, steps: Vec<RestoreStep>) ->
     decided
 }
 
-pub(super) fn is_lock(context: &Context<'_>, path: &ledger::DrivePath) -> bool {
-    let is_it = |name| context.parts.local.peek(|drive| drive.judge().settings().is_lock(name));
-    path.0.last().is_some_and(is_it)
-}
-
-/// A newer lock goes to the trash with all else, so its holder is told.
-pub(super) async fn request_at(
+/// A restore of a folder breaks no lock inside it, which would then have two holders.
+pub(super) fn spare_locks(
     context: &Context<'_>,
     path: &ledger::DrivePath,
-    change: Change,
-) -> anyhow::Result<Verdict> {
-    let removes = matches!(change, Change::Clear(_) | Change::DeleteFolder { .. });
-    context.request_breaking(change, removes && is_lock(context, path)).await
+    change: &Change,
+) -> anyhow::Result<()> {
+    let inside = path.0.get(context.path.0.len()..).unwrap_or_default();
+    let is_lock = || {
+        context
+            .parts
+            .local
+            .peek(|drive| inside.iter().any(|it| drive.judge().settings().is_lock(it)))
+    };
+    ensure!(
+        !(matches!(change, Change::Clear(_) | Change::DeleteFolder { .. }) && is_lock()),
+        "it may be a lock that someone holds; delete it if nobody does"
+    );
+    Ok(())
 }
 
 /// The hub would take the deletion of a file in conflict as one more side, in this user's name.
@@ -211,7 +222,7 @@ async fn request_all(context: &Context<'_>, steps: Vec<RestoreStep>) -> Vec<Deci
 }
 
 async fn request(context: &Context<'_>, step: RestoreStep) -> Decided {
-    let (path, verdict) = (&step.path, request_at(context, &step.path, step.change.clone()).await);
+    let (path, verdict) = (&step.path, context.request(step.change.clone()).await);
     match super::of_file(verdict, path, "restored")? {
         Verdict::Conflict { reason, .. } => {
             bail!("{path} now has a conflict: {reason}; see `rushes conflicts`")

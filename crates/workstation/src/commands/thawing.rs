@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use super::Context;
 use super::history::deleted_under;
-use super::restore::{is_lock, is_marker, request_at, require_marked};
+use super::restore::{is_marker, require_marked};
 use crate::control::reports::Restored;
 use crate::{ask, follow};
 
@@ -237,9 +237,10 @@ impl Thaw<'_> {
         let renames = Vec::from_iter(free.filter_map(|(_, wanted)| {
             let entry = *by_id.get(&wanted.version?.0)?;
             let from = Seen { at: entry.place(), version: entry.made_by };
+            let (path, leaving) = (below(&folder.path, &entry.name), Change::Clear(from.clone()));
             let stays = entry.is_conflicted()
                 || self.is_marker(folder, &wanted.name)
-                || is_lock(self.context, &below(&folder.path, &entry.name));
+                || super::restore::spare_locks(self.context, &path, &leaving).is_err();
             let change = respelling(entry, from, &wanted.name).filter(|_| !stays)?;
             let (path, version) =
                 (below(&folder.path, &wanted.name), wanted.version.map(|it| it.1));
@@ -346,7 +347,8 @@ impl Thaw<'_> {
         let changing = async {
             // The hub would take it as one more side, in this user's name.
             ensure!(!present.is_some_and(Entry::is_conflicted), Refusal::Conflicted);
-            match request_at(self.context, &below(path, name), change).await? {
+            super::restore::spare_locks(self.context, &below(path, name), &change)?;
+            match self.context.request(change).await? {
                 Verdict::Conflict { reason, .. } => bail!("{reason}; see `rushes conflicts`"),
                 _ => Ok(wanted.and_then(|it| Some(it.version?.1))),
             }

@@ -158,25 +158,3 @@ fn known_bug_t69_a_file_that_was_restored_elsewhere_conflicts_with_an_edit_of_th
     b.sync();
     assert_eq!(b.conflicts().len(), 1);
 }
-
-#[test]
-fn z50_a_restore_trashes_newer_locks_with_the_rest_and_tells_their_holder() {
-    let (_studio, a, b) = Studio::pair();
-    share(&a, &b, ["film/by-name/cut", "film/by-time/cut"]);
-    a.rushes(&["snapshot", "film/by-name", "--name", "lock"]);
-    let then = (jiff::Timestamp::now() + std::time::Duration::from_millis(1)).to_string();
-    std::thread::sleep(std::time::Duration::from_millis(20));
-    for (folder, point) in [("by-name", ["--snapshot", "lock"]), ("by-time", ["--at", &then])] {
-        let folder = format!("film/{folder}");
-        b.shell(&format!("cd {folder}; : > cut.prlock; echo bob > bin.lck; mkdir job.lock"));
-        sync(&b, &a);
-        a.read(format!("{folder}/bin.lck"));
-        a.rushes(&[&["restore", &folder][..], &point].concat());
-        b.sync();
-        assert_eq!(names_in(b.path(&folder)), ["cut"]);
-        let notices = b.rushes(&["notices", &folder]);
-        for name in ["cut.prlock", "bin.lck", "job.lock"] {
-            assert_eq!(notices.matches(name).count(), 1, "{name}: {notices}");
-        }
-    }
-}
