@@ -180,7 +180,7 @@ The testers and reviewers in these pages are language models that had not writte
 - [What happens past a bound](bounds.md)
 - [A review of changed tests](third-review.md)
 - [A fourth review of changes to tests and to the product](fourth-review.md)
-- [A review of the tests that release 2 changed](fifth-review.md)
+- [A review of the tests that release 2 changed](fifth-review.md), and [a second one](sixth-review.md)
 - [What release 2's fixes cost](what-release-2-costs.md)
 
 ## Earlier releases

@@ -270,10 +270,7 @@ async fn w56_z148_a_restored_hub_gives_locks_and_lock_files_to_their_holders_fir
                 outcomes[0],
                 Outcome::Decided { verdict: Verdict::Done | Verdict::Committed { .. }, .. }
             );
-            assert!(
-                is_granted == reclaims_lock || began.elapsed() >= limits::LOCK_LEASE / 2,
-                "{outcomes:?}"
-            );
+            assert_eq!(is_granted, reclaims_lock, "{outcomes:?}, after {:?}", began.elapsed());
         }
     }
 }
